@@ -93,7 +93,7 @@ func newLoadCommand() *cobra.Command {
 }
 
 // allocateBallast returns memory that is never touched but counts as live heap. A collection stalls a generator for
-// over 10 ms, and with its small heap that would happen to more than 1% of the operations (journal/tail-latency.md).
+// over 10 ms, and with its small heap that would happen to more than 1% of the operations (journal/measurements/tail-latency.md).
 func allocateBallast() []byte {
 	var system unix.Sysinfo_t
 	_ = unix.Sysinfo(&system) // It fails only for an invalid address.

@@ -29,7 +29,7 @@ func newBackupCommand() *cobra.Command {
 	flags.addZoneFlag(command)
 	isFull := command.Flags().Bool("full", false, "take a full backup even if DIR holds an earlier one")
 	// Off by default: it allows incremental backups further apart than the retention, but no garbage is collected meanwhile.
-	// Turn it on if the disks have room for that much garbage. See journal/export-and-backup.md.
+	// Turn it on if the disks have room for that much garbage. See journal/decisions/export-and-backup.md.
 	keepBase := addPositiveDurationFlag(command, "keep-base", 0,
 		"keep the backup's versions in the cluster until the next backup, at most this long, so that it can be incremental")
 	command.RunE = func(command *cobra.Command, arguments []string) error {

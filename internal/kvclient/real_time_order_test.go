@@ -9,7 +9,7 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// journal/bug-multi-key-linearizability.md has the cause.
+// journal/bugs/multi-key-linearizability.md has the cause.
 func TestMultiGetKeepsTheRealTimeOrderOfUnrelatedWrites(t *testing.T) {
 	cluster := newFakeCluster()
 	session := cluster.newSession()

@@ -9,7 +9,7 @@ import (
 )
 
 // cpuMeter measures for how long the node's cores could take no further work. The process's own CPU time understates
-// that: the network stack, other processes and the hypervisor can take half of a saturated machine (journal/fleet-peak.md).
+// that: the network stack, other processes and the hypervisor can take half of a saturated machine (journal/measurements/fleet-peak.md).
 type cpuMeter struct {
 	sampledAt                       time.Time
 	processTime, idleTime, busyTime time.Duration

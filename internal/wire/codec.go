@@ -97,7 +97,7 @@ func CountFields(data []byte) (count int) {
 var marshalBuffers bufferPool
 
 // bufferPool holds buffers of capacity 1<<i at index i, and does not zero them. gRPC's default pool
-// zeroes 1 MiB for any message above 32 KiB (journal/peer-transport.md).
+// zeroes 1 MiB for any message above 32 KiB (journal/decisions/peer-transport.md).
 type bufferPool [bits.UintSize]sync.Pool
 
 // Get implements mem.BufferPool. The caller must overwrite all size bytes.

@@ -2,7 +2,7 @@
 //
 // Small amounts come from a counter and never wait. Large ones come from a separate first-in, first-out
 // semaphore, so they cannot starve the small ones. A holder of large bytes never waits for more, which
-// rules out a deadlock. The requests of one tenant cannot take all of them. journal/memory-limit.md has the measurements.
+// rules out a deadlock. The requests of one tenant cannot take all of them. journal/decisions/memory-limit.md has the measurements.
 package membudget
 
 import (

@@ -14,7 +14,7 @@ const (
 )
 
 // Batcher makes a busy node work in rounds. A round first reads the busy connections and then runs each worker once, so that
-// one wake-up, one sync and one message to each peer serve all that arrived in an interval. See journal/batching-rule.md.
+// one wake-up, one sync and one message to each peer serve all that arrived in an interval. See journal/decisions/batching-rule.md.
 //
 // It is safe for concurrent use.
 type Batcher struct {

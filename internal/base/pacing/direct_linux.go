@@ -19,7 +19,7 @@ const (
 
 // directFile makes large aligned writes with O_DIRECT and O_DSYNC, so they are durable when WriteAt returns, exactly
 // as after fdatasync. Everything else uses the page cache, whose copy of a block the kernel drops at such a
-// write. See journal/raft-log.md.
+// write. See journal/decisions/raft-log.md.
 type directFile struct {
 	vfs.File
 	direct *os.File

@@ -28,7 +28,7 @@ const (
 	maxQuantum  = 500 * time.Microsecond
 	// stealDelay is longer than the scheduler's search for a runnable goroutine.
 	stealDelay = 30 * time.Microsecond
-	// maxUrgencyFactor multiplies the quantum at an urgency of 1 (journal/overload.md).
+	// maxUrgencyFactor multiplies the quantum at an urgency of 1 (journal/measurements/overload.md).
 	maxUrgencyFactor = 32
 )
 

@@ -17,7 +17,7 @@ const (
 	busyInterval = 200 * time.Millisecond
 	busyPeriod   = 3 * time.Second
 	// reportSpacing limits all reports to 250 a second, unless a node's interval would exceed maxReportInterval.
-	// At 1,000 a second, a catalog leader with one core missed its heartbeats: see journal/fleet.md.
+	// At 1,000 a second, a catalog leader with one core missed its heartbeats: see journal/measurements/fleet.md.
 	reportSpacing     = 4 * time.Millisecond
 	maxReportInterval = 2500 * time.Millisecond
 	// handoverReportCount is the number of steady report intervals within which a shard's next leader is expected to report.

@@ -1,7 +1,7 @@
 package controller
 
 // In a large cluster the nodes of the catalog hold no data shard. Their work grows with the cluster, and a catalog
-// that shares a saturated node stops cleanup and the balancing that would relieve that node. See journal/fleet.md.
+// that shares a saturated node stops cleanup and the balancing that would relieve that node. See journal/measurements/fleet.md.
 //
 // Of three equal zones, one has a single voter of the catalog. A spare node there stays empty too, because one more
 // data node than the other zones have would make all copysets overlap.

@@ -15,7 +15,7 @@ const (
 	// logRetainFactor times keepBytes is the log size up to which slow followers block truncation.
 	logRetainFactor = 64
 	// A replica whose entries are gone needs a copy of its shard, so the log that is worth keeping grows with the data.
-	// It is 1/keepDivisor of that, up to half of what slow followers can hold. See journal/fleet-peak.md.
+	// It is 1/keepDivisor of that, up to half of what slow followers can hold. See journal/measurements/fleet-peak.md.
 	keepDivisor = 32
 	// maxBlockedCount truncations in a row that were blocked cause a flush of the engine.
 	maxBlockedCount = int64(10 * time.Second / maintenanceInterval)

@@ -3,7 +3,7 @@
 // A connection starts as Unauthenticated, and its first authenticated request moves it to Client or
 // Peer. Each class has its own limit, so none displaces another. A full class makes room by closing a
 // connection of the owner that has the most. Refusing the new one instead would let whoever came first
-// lock everyone else out. journal/connection-limits.md has the alternatives.
+// lock everyone else out. journal/decisions/connection-limits.md has the alternatives.
 package connlimit
 
 import (

@@ -2,7 +2,7 @@
 //
 // gRPC passes each message through a writer goroutine and a reader goroutine, and each costs a
 // wake-up. Here the owner of a stream reads the socket itself, and can write from the goroutine that
-// produced a message. Flow control is TCP's. journal/peer-transport.md has the measurements.
+// produced a message. Flow control is TCP's. journal/decisions/peer-transport.md has the measurements.
 //
 // After the TLS handshake, if any, the dialer sends the preface and a frame that holds a hello. The
 // server accepts it with a frame that holds its revision if the hello asks for that. A frame is a 32-bit big-endian length and that many bytes.

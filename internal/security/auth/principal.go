@@ -2,7 +2,7 @@
 //
 // A caller is a node, by its certificate, or the holder of a bearer token. The catalog stores the
 // hashes of the tokens, and every node keeps a copy, so that no request with a known token waits
-// for the catalog. docs/security.md is the manual, and journal/security.md has the reasons.
+// for the catalog. docs/security.md is the manual, and journal/decisions/security.md has the reasons.
 package auth
 
 import (

@@ -6,7 +6,7 @@ import (
 )
 
 // Pace shares only the CPU. At full speed the cleaner's I/O also delays requests, so a busy node's cleaner works
-// in proportion to the writes (journal/real-shape.md). The unit of cost is the CPU time of copying one byte.
+// in proportion to the writes (journal/measurements/real-shape.md). The unit of cost is the CPU time of copying one byte.
 const (
 	scannedKeyCost, relocationCost = 32, 512
 	// creditPerWrittenByte is twice the most space that a separated byte takes in the log.

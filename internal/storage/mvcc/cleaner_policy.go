@@ -7,7 +7,7 @@ import (
 	"github.com/driftproof/driftproof/internal/storage/valuefile"
 )
 
-// This file decides when the cleaner runs and which files it empties, which affects only space and I/O. See journal/real-shape.md.
+// This file decides when the cleaner runs and which files it empties, which affects only space and I/O. See journal/measurements/real-shape.md.
 const (
 	// These shares of garbage in the sealed files start and end a cycle. Each is above the share of the log's
 	// headers and keys, or every file would be copied.

@@ -2,12 +2,12 @@ package mvcc
 
 // Pebble allocates cached blocks with malloc, on any thread. glibc reuses a freed block only within
 // its own arena, so with an arena for each thread the cache outgrows Options.MemoryBytes by a third or
-// more (journal/storage-write-cost.md). The limit must be set before the first thread starts.
+// more (journal/measurements/storage-write-cost.md). The limit must be set before the first thread starts.
 // The fixed thresholds return memtables and the blocks of large values to the kernel when they are freed.
 // glibc would raise them to the size of a memtable, and keep that memory.
 //
 // A memtable gets huge pages, because each step of a search in its skip list touches another page.
-// It is filled from its start, so they add at most one page to the resident size (journal/sweep-size.md).
+// It is filled from its start, so they add at most one page to the resident size (journal/measurements/sweep-size.md).
 
 /*
 #cgo LDFLAGS: -Wl,-wrap=calloc

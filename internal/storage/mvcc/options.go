@@ -42,10 +42,10 @@ type Options struct {
 	AdmitLargeValue func(byteCount int64) (release func())
 	// ManualFlush turns off background flushes and compactions, so that the durable state depends only
 	// on the calls made, as long as less than 128 MiB is written between flushes. It is for the
-	// simulator: without compactions, reads slow down with every flush (journal/storage-tuning.md).
+	// simulator: without compactions, reads slow down with every flush (journal/measurements/storage-tuning.md).
 	ManualFlush bool
 	// SeparatesEagerly separates values from 64 bytes on, however small their share of the log. The cleaner then
-	// copies nearly all of them, so it is for tests, which reach the cleaner with little data (journal/value-files.md).
+	// copies nearly all of them, so it is for tests, which reach the cleaner with little data (journal/decisions/value-files.md).
 	SeparatesEagerly bool
 	// SimulateLatency, if set, is called before and after each Flush, after each ingestion and before the cleaner commits, on the
 	// caller's goroutine and without a lock. The simulator lets virtual time pass in it.
@@ -89,7 +89,7 @@ func (o Options) getMemtableBytes() int64 {
 	return min(max(o.MemoryBytes/8, min(o.MemoryBytes/4, 32<<20), 256<<10), 128<<20)
 }
 
-// makePebbleOptions returns the settings that journal/storage-tuning.md and journal/storage-write-cost.md measure.
+// makePebbleOptions returns the settings that journal/measurements/storage-tuning.md and journal/measurements/storage-write-cost.md measure.
 func (e *Engine) makePebbleOptions() *pebble.Options {
 	memtableBytes := e.options.getMemtableBytes()
 	e.compactionLimits.Store(new(compactionLimits))

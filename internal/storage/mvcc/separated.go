@@ -12,7 +12,7 @@ import (
 // A separated value is in a value file. Its version's key has its length, and Pebble's value is a pointer.
 // Each replica decides for itself, so no answer may depend on which values are separated.
 const (
-	// minSeparatedBytes is measured in journal/value-files.md.
+	// minSeparatedBytes is measured in journal/decisions/value-files.md.
 	minSeparatedBytes, minEagerlySeparatedBytes = 1 << 10, 64
 	// A segment with less than minSeparatedShare of such values would be due for cleaning as soon as it is sealed.
 	minSeparatedShare = 0.67

@@ -12,7 +12,7 @@ import (
 )
 
 // Either limit ends a Sweep at the next entry of its index. A Sweep visits its keys in order, so
-// the more it has, the more of its seeks share a block (journal/sweep-size.md).
+// the more it has, the more of its seeks share a block (journal/measurements/sweep-size.md).
 const maxSweepWrites, maxSweepIndexBytes = 4096, 512 << 10
 
 // maxPointTombstones is the most Pebble entries of a removed key that reads are left to step over.

@@ -8,7 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// tableBufferBytes replaces Pebble's system call for each 4 KiB block (journal/storage-write-cost.md).
+// tableBufferBytes replaces Pebble's system call for each 4 KiB block (journal/measurements/storage-write-cost.md).
 const tableBufferBytes = 256 << 10
 
 // tableFS buffers the writes of tables and blob files. It calls pace for each block, since

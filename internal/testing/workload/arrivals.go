@@ -12,7 +12,7 @@ const (
 )
 
 // arrivalQueue passes an open loop's arrivals to workers that it starts on demand. Idle workers would lengthen each
-// garbage collection, which scans their stacks and counts as latency (journal/tail-latency.md).
+// garbage collection, which scans their stacks and counts as latency (journal/measurements/tail-latency.md).
 type arrivalQueue struct {
 	arrivals       chan time.Time
 	startWorker    func(*arrivalQueue)

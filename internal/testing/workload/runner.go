@@ -25,7 +25,7 @@ const (
 	retryDelay    = 100 * time.Millisecond
 	maxRetryDelay = time.Second
 	// garbagePercent replaces GOGC while measuring. The live heap is small and every value is garbage,
-	// so the default costs about 20 µs more for each operation: see journal/load-generator.md.
+	// so the default costs about 20 µs more for each operation: see journal/decisions/load-generator.md.
 	garbagePercent = 800
 )
 

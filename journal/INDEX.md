@@ -1,0 +1,363 @@
+# Index
+
+## Decisions
+
+- [Input that silently changed a request's meaning](decisions/ambiguous-input.md)
+- [Atomic batches and key groups](decisions/atomic-batches.md)
+- [Proving that an incremental backup continues its base](decisions/backup-continuity.md)
+- [One batching rule](decisions/batching-rule.md)
+- [Cached tenant names](decisions/cached-names.md)
+- [Catalog transactions and tenant deletion](decisions/catalog-transactions.md)
+- [Renewing ceilings: in the log, or per node pair](decisions/ceiling-renewal.md)
+- [Chaos on real processes](decisions/chaos.md)
+- [Batching calls in the client](decisions/client-batching.md)
+- [Finding a new leader from the client](decisions/client-failover.md)
+- [A client that runs for months](decisions/client-rotation.md)
+- [Clocks and ceilings](decisions/clocks-and-ceilings.md)
+- [Whose clock counts, and what happens after an error](decisions/cluster-time.md)
+- [Cluster version](decisions/cluster-version.md)
+- [Connection limits](decisions/connection-limits.md)
+- [Disk errors in Pebble's background work](decisions/engine-disk-errors.md)
+- [Snapshots that hold only what they see](decisions/exact-snapshots.md)
+- [Export, import, backup and restore](decisions/export-and-backup.md)
+- [Telling a complete export from other input](decisions/export-markers.md)
+- [Fair queueing between tenants](decisions/fair-queueing.md)
+- [Finding garbage, and scanning past it](decisions/garbage-index.md)
+- [One health state](decisions/health-state.md)
+- [Checking a history by its timestamps](decisions/history-checker.md)
+- [`parcel` with 6.5 KiB values](decisions/large-values.md)
+- [Modelling the lease protocol](decisions/lease-model.md)
+- [The load generator's cost and isolation](decisions/load-generator.md)
+- [Lost and displaced nodes](decisions/lost-and-displaced-nodes.md)
+- [Staying within `--memory`](decisions/memory-limit.md)
+- [Injecting network faults](decisions/network-fault-injection.md)
+- [Node identity and discovery](decisions/node-identity-and-discovery.md)
+- [The node-to-node transport](decisions/peer-transport.md)
+- [Placement by cost and benefit](decisions/placement-cost-and-benefit.md)
+- [Relieving a hot range](decisions/placement-hot-ranges.md)
+- [Placing replicas and leaders](decisions/placement.md)
+- [The HTTP, gRPC and command-line layers](decisions/public-interfaces.md)
+- [The Raft log: write path and recovery](decisions/raft-log.md)
+- [Rate limits and monitoring](decisions/rate-limits-and-monitoring.md)
+- [Rebuilding a shard that has lost its majority](decisions/rebuild.md)
+- [The request path, one change at a time](decisions/request-path.md)
+- [Modelling the restart rule](decisions/restart-model.md)
+- [Restarting on a disk that may be old](decisions/restart-recovery.md)
+- [Reverse and keys-only scans](decisions/reverse-scans.md)
+- [Advancing the safe point](decisions/safe-point.md)
+- [One reader's scan](decisions/scan-read-ahead.md)
+- [Security](decisions/security.md)
+- [Short leases and exit notices](decisions/short-leases.md)
+- [Deterministic simulation](decisions/simulation.md)
+- [Slow and half-connected nodes](decisions/slow-nodes.md)
+- [Installing a Raft snapshot](decisions/snapshot-ingestion.md)
+- [Limits and lifetime of snapshots](decisions/snapshot-limits.md)
+- [Splits, merges and replicas without state](decisions/splits-and-merges.md)
+- [Tenant usage](decisions/tenant-usage.md)
+- [Revocation without the catalog](decisions/token-revocation.md)
+- [Writing a large value once](decisions/value-files.md)
+
+## Measurements
+
+- [Two hours under faults](measurements/duration.md)
+- [The peak rate on 15 to 600 machines](measurements/fleet-peak.md)
+- [Running on 15 to 600 machines](measurements/fleet.md)
+- [Go's garbage collector](measurements/go-garbage-collector.md)
+- [Gaps outside the main workload](measurements/interfaces-and-patterns.md)
+- [Long runs of the checks](measurements/long-runs.md)
+- [Tail latency on one core](measurements/one-core-latency.md)
+- [Throughput on one core](measurements/one-core-throughput.md)
+- [Overload, fairness and restarts](measurements/overload.md)
+- [What copies, scans and idle nodes cost](measurements/placement-interference.md)
+- [The latency of one put](measurements/put-latency.md)
+- [Large values on lightly loaded machines](measurements/real-shape.md)
+- [Results of 11d02b0](measurements/results-of-11d02b0.md)
+- [Pebble settings and the return of disk space](measurements/storage-tuning.md)
+- [The cost of a stored write](measurements/storage-write-cost.md)
+- [The size of a sweep](measurements/sweep-size.md)
+- [The tails of `parcel`](measurements/tail-latency.md)
+
+## Reviews
+
+- [What a node deletes, and on what evidence](reviews/deletion-audit.md)
+- [Design review](reviews/design-review.md)
+- [Checks that failed now and then](reviews/flaky-checks.md)
+- [The independent check](reviews/independent-check.md)
+- [Contradictions in the manual](reviews/manual-contradictions.md)
+- [Review of merges, cleanup and copied disks](reviews/merge-and-cleanup-review.md)
+- [New-user trial](reviews/new-user-trial.md)
+- [Tests that were made easier, and what became of them](reviews/restored-tests.md)
+- [Review of the rules for a split's right half](reviews/split-review.md)
+- [Review of value files, rebuilds, exact snapshots and atomic batches](reviews/storage-review.md)
+- [Style review of the changes since 11d02b0](reviews/style-review.md)
+- [Verdicts on the problems known at commit `457dfda`](reviews/verdicts.md)
+
+## Bugs
+
+- [A failed import's writes undid its successful repeat](bugs/abandoned-writes-undo-import.md)
+- [The data of a failed `restore --tenant` stayed on disk](bugs/aborted-restore-space.md)
+- [An `admin` token could send the controller's shard operations](bugs/admin-shard-operations.md)
+- [The rate limit at the start of load, and the size of a key group](bugs/approximate-limits.md)
+- [An atomic batch counted once toward a rate limit](bugs/atomic-batch-rate-limit.md)
+- [Beside one slow node, a new node on a slow link received no replica](bugs/balancing-copy-restarts.md)
+- [A burst of large Go batches was mostly refused](bugs/batch-bursts-refused.md)
+- [The deficit of an atomic batch failed every backup](bugs/batch-deficit-starves-backup.md)
+- [Multi-gets exceeded the memory target in an outage](bugs/batch-goroutines.md)
+- [A batch that started without spare goroutines timed out on a healthy cluster](bugs/batch-keeps-four-workers.md)
+- [A `write-batch` had a timestamp that no result revealed](bugs/batch-timestamp-of-no-result.md)
+- [The documented billing run could lose a day's changes](bugs/billing-run-loses-changes.md)
+- [A blocked decommission of a lost node named no cause](bugs/blocked-decommission-without-cause.md)
+- [A clock error of 3 s put timestamps an hour ahead, for ten hours](bugs/brief-clock-error-reaches-timestamps.md)
+- [A brief fault promoted a learner that had been refused](bugs/brief-fault-promotes-a-learner.md)
+- [A backup failed on a slow link with a buffer](bugs/buffered-link-fails-backup.md)
+- [Bulk commands failed although they made progress](bugs/bulk-commands-on-slow-links.md)
+- [A shrinking catalog removed a voter that its majority needed](bugs/catalog-shrinks-without-a-live-majority.md)
+- [The catalog lost a zone, or had its majority in one](bugs/catalog-zones.md)
+- [A nearly full follower exits while it catches up on small values](bugs/catch-up-compactions-exhaust-disk.md)
+- [A catch-up on a disk with little headroom entered the reserve](bugs/catch-up-enters-reserve.md)
+- [The catch-up after a disk stall exceeded `--memory`](bugs/catch-up-memory.md)
+- [A command with `--cert-dir` did not follow a replacement of the CA](bugs/cert-directory-not-reloaded.md)
+- [`chaos` passed without having injected a fault](bugs/chaos-passes-without-faults.md)
+- [A tenant's token could claim the role `read-all`](bugs/claimed-token-role.md)
+- [Cleaning `/dev/shm` ended every node at the next merge](bugs/cleaned-boot-memory.md)
+- [After a restart, the cleaner exhausted a full disk](bugs/cleaner-copies-recovered-log.md)
+- [The CLI could not release a snapshot with a deleted tenant's token](bugs/cli-deleted-tenant-snapshot.md)
+- [The CLI could not continue a scan of a deleted tenant](bugs/cli-page-token-after-deletion.md)
+- [A Go client keeps dialing a removed node](bugs/client-dials-a-removed-node.md)
+- [Cleanup compacted all keys at once, and the node ran out of space](bugs/compaction-exhausts-disk.md)
+- [Two declarations each counted the other's node](bugs/concurrent-declarations.md)
+- [Concurrent lists took up to five times `--memory`](bugs/concurrent-lists-exceed-memory.md)
+- [No large batch completes when many Go clients compete for memory](bugs/contended-batches.md)
+- [A contested clock was accepted through a started node that heard no running one](bugs/contest-is-not-relayed.md)
+- [Nodes that restarted with a wrong clock followed it once their peer paused](bugs/contested-boot-clock-is-followed.md)
+- [A contested clock was accepted after it had changed by a second](bugs/contested-clock-changes.md)
+- [Forbidden control requests were decoded](bugs/control-decoding.md)
+- [A copy of a data directory took over the running node](bugs/copy-takes-over-address.md)
+- [One cut link during a merge stopped the right shard](bugs/cut-link-blocks-a-merge.md)
+- [A damaged record of Pebble's manifest was dropped, and its table deleted](bugs/damaged-manifest.md)
+- [`cluster shards` named a dead node as the leader](bugs/dead-leader-in-shard-list.md)
+- [The decommission of a node with a stalled disk never completed](bugs/decommission-of-a-stalled-node.md)
+- [A decommission named no cause for its last minute](bugs/decommission-wait-without-cause.md)
+- [A decommission waited for a slow learner beside a healthy target](bugs/decommission-waits-for-a-slow-learner.md)
+- [One stalled upload deferred its tenant's fast batches for minutes](bugs/deferral-renews-itself.md)
+- [A delayed `drain` undid a later `undrain`](bugs/delayed-node-mode.md)
+- [A delayed registration displaced a rejoined node](bugs/delayed-registration.md)
+- [About 55 MiB of a deleted tenant remained beside light writes](bugs/deleted-tenant-beside-light-writes.md)
+- [A deposed controller gave an outdated status and shard list](bugs/deposed-controller-status.md)
+- [Some disk errors ended in a panic](bugs/disk-error-panics.md)
+- [A stalled disk blocked `/metrics`](bugs/disk-stall-blocks-metrics.md)
+- [In a cluster of two, one wrong clock was followed once its peer paused](bugs/disputed-clock-is-followed.md)
+- [A drifting clock kept stamping up to twice the bound](bugs/drift-in-a-tie-doubles-the-bound.md)
+- [A drift without a quorum counts as a step (open)](bugs/drift-without-a-quorum-counts-as-a-step.md)
+- [Two clocks within the bound stopped each other for 64 s](bugs/drifted-times-dispute-right-clocks.md)
+- [One rate-limited tenant failed every incremental backup](bugs/empty-pages-under-rate-limit.md)
+- [Empty requests took 200 times their size](bugs/empty-requests.md)
+- [An ended exact snapshot kept its space beside an ordinary snapshot](bugs/ended-hold-beside-a-snapshot.md)
+- [A node erased the last copy of a split's right half](bugs/erased-survivor.md)
+- [An excluded voter without its replica blocked `declare-lost`](bugs/excluded-voter-blocks-declaration.md)
+- [`export-all` exited with 0 on missing or truncated files](bugs/export-all-accepts-damaged-files.md)
+- [A failed `export-all` could not be resumed](bugs/export-all-loses-resume-state.md)
+- [An `export-all --since` that failed at its start released `--since`](bugs/export-all-releases-since.md)
+- [`export --since` was silently wrong after a rollback](bugs/export-since-after-rollback.md)
+- [A failed start of the engine could panic](bugs/failed-open-panic.md)
+- [A failover aborted a throttled import](bugs/failover-aborts-throttled-import.md)
+- [A connection forgot the refusal of its first dial](bugs/first-dial-loses-backoff.md)
+- [A node that had waited alone accepted a wrong clock with its first peer](bugs/first-started-node-accepts-early.md)
+- [A lagging follower's history differed from the leader's](bugs/follower-history-differs.md)
+- [A token blocked the large puts of another tenant](bugs/foreign-token-holds-a-share.md)
+- [One tenant's forwarded batches made another's puts time out](bugs/forwarded-batch-blocks-other-tenants.md)
+- [One tenant's forwarded gets made healthy nodes refuse all tokens](bugs/forwarded-gets-delay-node-calls.md)
+- [A full disk kept a tenth of its values as garbage](bugs/full-disk-keeps-garbage.md)
+- [A node that was down with a full disk never freed its space](bugs/full-node-refuses-snapshots.md)
+- [The Go client kept buffers, and hid a cancellation](bugs/go-client-contract.md)
+- [Writes to key groups stalled after each change of leader](bugs/group-writes-stall-after-leader-change.md)
+- [A cluster grew beside a standalone node that was down](bugs/growth-beside-standalone-node.md)
+- [Adding nodes fired `DriftproofShardsUnavailable`](bugs/growth-fires-a-critical-alert.md)
+- [One tenant's slow gRPC connections got another's small calls refused](bugs/grpc-backlog-refuses-other-tenants.md)
+- [gRPC's `WriteBatch` deleted a key for an empty value beside `delete`](bugs/grpc-empty-value-with-delete.md)
+- [A gRPC put without a value emptied its key](bugs/grpc-unset-value.md)
+- [TLS handshakes without a token starved a node](bugs/handshake-flood.md)
+- [Waiters for a handshake's turn kept new connections out](bugs/handshake-waiters-block-accept.md)
+- [TLS handshakes with a valid token starved a node](bugs/handshakes-of-one-token.md)
+- [An exact snapshot kept all later data of a deleted tenant](bugs/held-deleted-tenant.md)
+- [An overloaded shard did not move while a zone was down](bugs/hot-shard-waits-for-a-dead-member.md)
+- [Short HTTP headers took twice the memory target](bugs/http-header-lines.md)
+- [A node with a hung disk was never replaced](bugs/hung-disk-not-replaced.md)
+- [Idle health watches used up the memory for small calls](bugs/idle-health-watches.md)
+- [`null` fields and an `Idempotency-Key` were ignored](bugs/ignored-input.md)
+- [A failed export imported as an empty one](bugs/import-of-failed-export.md)
+- [`import` could not load a valid export with a large key group](bugs/import-of-large-key-group.md)
+- [Import accepted an export with a replaced line](bugs/import-of-replaced-line.md)
+- [A node recreated an incomplete engine or log](bugs/incomplete-storage-recreated.md)
+- [The manual's index procedure omitted parcels](bugs/index-cleanup-without-session.md)
+- [An interrupted restore left a cluster that had to be wiped](bugs/interrupted-restore.md)
+- [A compaction's end was no valid key](bugs/invalid-compaction-bound.md)
+- [An isolated node accepted a revoked token without end](bugs/isolated-node-accepts-revoked-token.md)
+- [A node that refused every token reported that it was ready](bugs/isolated-node-reports-ready.md)
+- [The certificate alert missed an issuer's expiry](bugs/issuer-expiry.md)
+- [A key group can exceed its size limit (open)](bugs/key-group-overshoot.md)
+- [A directory above 64 MiB locked out every Go client](bugs/large-directory.md)
+- [Large puts blocked all requests between two nodes](bugs/large-request-stream.md)
+- [Large values make a shard split down to one key each](bugs/large-values-split-shards.md)
+- [One large write kept calls on a silent node for 4 to 5 s](bugs/large-write-delays-failover.md)
+- [The largest batches made a small node exceed `--memory`](bugs/largest-batches-memory.md)
+- [The latency warning started at half its threshold](bugs/latency-warning-below-threshold.md)
+- [Beside slow disks, a leader never hands over](bugs/leader-waits-for-a-fast-successor.md)
+- [A node that caught up lost hundreds of leaderships at once](bugs/leaderships-lost-in-catch-up.md)
+- [A learner kept a lost voter in its shard](bugs/learner-delayed-repair.md)
+- [A running node was declared lost](bugs/live-node-declared-lost.md)
+- [The nodes of a local cluster inherited another cluster's certificates](bugs/local-cluster-inherits-certificates.md)
+- [`DRIFTPROOF_NODE_INSECURE=true` stopped `local --secure`](bugs/local-nodes-inherit-insecure.md)
+- [A follower's log backlog exhausted its disk](bugs/log-backlog-exhausts-reserve.md)
+- [An idle shard stayed without a leader after a lost release](bugs/lost-release-of-a-destroyed-leader.md)
+- [Lowering a long retention took effect late](bugs/lowered-retention-delay.md)
+- [Procedures of the manual failed as printed](bugs/manual-procedures.md)
+- [The tombstones of merged shards stay](bugs/merged-shard-tombstones.md)
+- [With slow flushes, merges aborted without end](bugs/merges-abort-with-slow-flushes.md)
+- [A minority of wrong clocks stamped writes an hour ahead](bugs/minority-of-wrong-clocks-verified.md)
+- [A node that had missed a decommission could not complete a majority](bugs/missed-decommission-blocks-clock.md)
+- [A member that had missed a merge blocked `declare-lost`](bugs/missed-merge-blocks-declaration.md)
+- [A node started without one of its value files](bugs/missing-value-file.md)
+- [Beside a node of `457dfda`, a rebuild still replaced shards with two live members](bugs/mixed-rebuild-omits-a-member.md)
+- [A `monitor` token received tenants' keys](bugs/monitor-token-keys.md)
+- [A move left a majority of two clocks that disagreed with each other](bugs/move-between-disagreeing-clocks.md)
+- [A rename of `engine/` or `log/` deleted its source if the target existed](bugs/move-deleted-its-source.md)
+- [A move that followed a failed verification was dropped](bugs/move-dropped-after-a-failed-verification.md)
+- [A move to a node with a wrong clock stopped the shard](bugs/move-to-a-wrong-clock.md)
+- [A moved node exited as an outdated copy](bugs/moved-node-exits-as-copy.md)
+- [In a cluster of two, the original of a moved node served old values](bugs/moved-original-serves-in-a-pair.md)
+- [A multi-get of more keys than the rate limit never succeeded](bugs/multi-get-above-rate-limit.md)
+- [The manual called a current read of several keys linearizable](bugs/multi-key-linearizability.md)
+- [A restart under another user counts as a reboot (open)](bugs/new-owner-counts-as-reboot.md)
+- [A secured cluster without a majority fired no critical alert](bugs/no-critical-alert-without-a-majority.md)
+- [The loss of all replicas of a shard fired no critical alert](bugs/no-critical-alert-without-a-replica.md)
+- [While a zone was down, overloaded shards did not move to empty nodes](bugs/no-move-to-empty-nodes-while-a-zone-is-down.md)
+- [The Node.js example stored another value than the caller's](bugs/nodejs-converted-value.md)
+- [The Node.js example dropped a misspelled condition](bugs/nodejs-dropped-condition.md)
+- [After an older copy has run, a node of two is refused on its newest directory (open)](bugs/older-copy-replaces-boot-memory.md)
+- [At the minimum of open files, one node's disk stall ended another](bugs/open-files-reserve.md)
+- [A start on a full disk neither served nor exited](bugs/open-hangs-after-disk-error.md)
+- [In a cluster of two, the original evicted a moved node that had kept its address](bugs/original-evicts-node-that-kept-its-address.md)
+- [Clients with an outdated CA kept new callers out](bugs/outdated-ca-blocks-handshakes.md)
+- [An older manifest made the Raft log delete its newest segments](bugs/outdated-log-manifest.md)
+- [A node that restarted beside an outdated token log refused every token](bugs/outdated-token-log-refuses-all.md)
+- [A relayed request could close a stream between two nodes](bugs/oversized-relay.md)
+- [A rebooted node of two waits for a `--join` address that is out of use (open)](bugs/pair-waits-for-a-former-address.md)
+- [A pause of the process closed its client streams](bugs/pause-closes-client-streams.md)
+- [A pause during a sync counted as a stalled disk](bugs/pause-counts-as-disk-stall.md)
+- [A paused observer process kept its node from exiting](bugs/paused-observer-blocks-exit.md)
+- [A flood evicted a peer's connection before its first call](bugs/peer-evicted-before-first-call.md)
+- [After a Raft snapshot, blob file rewrites exhausted the disk](bugs/pinned-rewrites-exhaust-disk.md)
+- [The Python example stored another value, or dropped a condition](bugs/python-converted-arguments.md)
+- [One tenant above its rate limit failed every backup](bugs/rate-limit-fails-bulk-commands.md)
+- [Each node admits a whole rate limit when load starts (open)](bugs/rate-limit-overshoot.md)
+- [`/readyz` succeeded after 10 s on a node that had met no leader](bugs/ready-without-leader.md)
+- [`/readyz` succeeded before a node had the shards that split off while it was down](bugs/ready-without-split-half.md)
+- [A reboot just after a repair began left shards waiting for the dead node](bugs/reboot-during-repair-waits.md)
+- [A rebuild by address could not be repeated](bugs/rebuild-by-address-not-repeatable.md)
+- [A rebuild took healthy shards for lost while their replicas moved](bugs/rebuild-of-moving-shards.md)
+- [A rebuild replaced a shard whose second live member awaited a snapshot](bugs/rebuild-omits-catching-up-member.md)
+- [The rebuild plan printed "writes after 1970-01-01"](bugs/rebuild-plan-prints-1970.md)
+- [A redirected atomic batch was refused by its own charge](bugs/redirected-batch-charged.md)
+- [Reflection had no memory limit](bugs/reflection-memory.md)
+- [A session went backwards after `condition_failed`](bugs/refusal-without-timestamp.md)
+- [A copy from before a cluster's growth served alone at a new address](bugs/refused-copy-confirms-small-cluster.md)
+- [An idle shard refused a read as below the watermark, and then answered it](bugs/refused-read-is-answered-later.md)
+- [A rebuild declared its nodes lost, and then reported a plain refusal](bugs/refused-rebuild-has-declared.md)
+- [Clocks that the cluster had refuted were followed after a partition](bugs/refuted-clock-in-partition.md)
+- [`tenant usage NAME --at -5m` was denied to that tenant's token](bugs/relative-usage-denied.md)
+- [A leader removed a voter that was needed beside a stalled disk](bugs/removal-beside-a-stalled-disk.md)
+- [A repeat of an applied write was "not applied" after its tenant's deletion](bugs/repeat-after-deletion.md)
+- [A repeat with another condition reported success](bugs/repeat-with-another-condition.md)
+- [A repeated write-batch reversed the writes to one key](bugs/repeated-batch-order.md)
+- [After a peer's restart, deletes no longer freed a full follower](bugs/reserve-floors.md)
+- [While the zone with most nodes was down, a restarted node never verified its clock](bugs/restart-in-a-minority-waits.md)
+- [A restarted node did not pass on a revocation](bugs/restarted-node-withholds-revocation.md)
+- [A restore published an empty tenant after a rebuild](bugs/restore-published-after-rebuild.md)
+- [A resumed `export-all` hid a rollback](bugs/resumed-export-hides-rollback.md)
+- [A resumed restore undid the operator's settings](bugs/resumed-restore-resets-settings.md)
+- [A decommissioned node received the only replica of a shard](bugs/retired-node-received-replicas.md)
+- [A revocation is unconfirmed just after a node's restart](bugs/revocation-misses-a-restarted-node.md)
+- [A revoked token's control reads in progress were answered](bugs/revoked-control-read.md)
+- [Clients with a revoked token kept all other callers out](bugs/revoked-fleet-blocks-handshakes.md)
+- [Revoked tokens stayed in every node's memory](bugs/revoked-tokens-in-memory.md)
+- [After a rollback to before the second node joined, new writes were lost](bugs/rollback-before-growth-loses-later-writes.md)
+- [A rolled-back node of two served beside a peer that had seen its later state](bugs/rolled-back-node-of-two-serves.md)
+- [The router's estimate of the time was missing, or ran ahead](bugs/router-time-estimate.md)
+- [A scan with `since` does not detect a rollback](bugs/scan-since-after-rollback.md)
+- [`init --nodes` created two clusters from one `--join` list](bugs/second-init.md)
+- [A shrinking Raft snapshot exhausted the disk, and the node could not start again](bugs/shrinking-snapshot-exhausts-disk.md)
+- [A voter without its replica blocked `declare-lost`](bugs/skipped-split-blocks-declaration.md)
+- [Restarted nodes followed a wrong clock beside a slow peer](bugs/slow-answer-confirms-boot-clock.md)
+- [A slow node made a minority of wrong clocks a majority](bugs/slow-answer-counts-for-both-clocks.md)
+- [The Go client failed on a slow link](bugs/slow-client-link.md)
+- [One clock that was behind put all timestamps 2.4 s ahead](bugs/slow-clock-advances-cluster-time.md)
+- [Cleanup stopped under a very slow catalog leader](bugs/slow-controller-reports.md)
+- [Copies of large values restarted without end on a slow link](bugs/slow-copy-restarts.md)
+- [A slow disk made `declare-lost` and `rebuild` fail](bugs/slow-disk-blocked-declarations.md)
+- [Slow downloads above the memory budget abort each other](bugs/slow-downloads-abort-each-other.md)
+- [On slow links, a node that had been away never rejoined its data shards](bugs/slow-links-keep-peer-excluded.md)
+- [A slow peer did not contest a wrong clock at a start](bugs/slow-peer-does-not-contest-boot-clock.md)
+- [Slow uploads above the memory budget aborted each other](bugs/slow-uploads-abort-each-other.md)
+- [Small Raft snapshots exhausted a full disk's reserve](bugs/small-snapshots-exhaust-reserve.md)
+- [A common error in small steps reached the timestamps at once](bugs/small-steps-skip-holdover.md)
+- [Raft snapshots filled the disk of a node that was catching up](bugs/snapshot-consumes-reserve.md)
+- [A clock that stepped back gave a new snapshot an expiry in the past](bugs/snapshot-expiry-from-unverified-clock.md)
+- [Lists of snapshots passed at one for each round trip](bugs/snapshot-lists-wait-for-round-trips.md)
+- [A snapshot named one tenant and held another](bugs/snapshot-of-another-tenant.md)
+- [A node freed no value file while it sent a Raft snapshot](bugs/snapshot-pins-all-value-files.md)
+- [A loop of snapshots filled the catalog with results](bugs/snapshot-result-growth.md)
+- [A sole voter served a disk that it knew to be old](bugs/sole-voter-serves-old-disk.md)
+- [With slow syncs, a voter campaigned against the candidate that it had just supported](bugs/split-votes-with-slow-syncs.md)
+- [A shard did not split while a member was down](bugs/split-waits-for-a-member-that-is-down.md)
+- [A stale cached name refused a healthy successor](bugs/stale-name.md)
+- [A current read was stale after a pause that froze the monotonic clock](bugs/stale-read-after-frozen-clock.md)
+- [A stale copy of an earlier plan refused every rebuild](bugs/stale-shown-plan.md)
+- [One stalled disk failed every backup](bugs/stalled-worker-holds-requests.md)
+- [A clock's error at its start added to a later small step](bugs/start-error-adds-to-a-step.md)
+- [A restarted node with a right clock adopted an outlier's time](bugs/started-node-adopts-an-outlier.md)
+- [Starved nodes with thousands of shards do not recover from a restart](bugs/starved-restart.md)
+- [The status showed no under-replicated shard just after a node was emptied](bugs/status-after-emptied-node.md)
+- [A voter that lacked all recent writes counted as a full replica](bugs/status-counts-lagging-voter.md)
+- [A voter with a bad clock or a stalled disk counted as a full replica](bugs/status-counts-voter-without-grant.md)
+- [A shard that refused every request counted as available](bugs/status-hides-exhausted-ceiling.md)
+- [The status ignored a cut link between two followers](bugs/status-ignores-cut-followers.md)
+- [The status ignored a lost voter of the catalog](bugs/status-ignores-lost-catalog-voter.md)
+- [The status of an earlier catalog leader missed a stopped node](bugs/status-of-earlier-build.md)
+- [A gRPC connection that read steadily was closed as stalled](bugs/steady-grpc-reader-closed.md)
+- [SIGTERM did not wait while another voter was down](bugs/stop-beside-a-down-voter.md)
+- [`rebuild` and `declare-lost` counted members that did not exist](bugs/survey-counted-absent-members.md)
+- [One tenant took all control tasks](bugs/tenant-control-tasks.md)
+- [One tenant's handshakes kept peers and other tenants out](bugs/tenant-handshakes-block-peers.md)
+- [One tenant could hold all memory for large requests](bugs/tenant-holds-large-memory.md)
+- [A tenant's token released the operator's snapshots](bugs/tenant-releases-operator-snapshot.md)
+- [`restore --tenant` overwrote the operator's rate limit](bugs/tenant-restore-overwrites-limit.md)
+- [Waits for a tenant's share aborted slow uploads](bugs/tenant-share-aborts-uploads.md)
+- [A timeout reset the backoff of refused clients](bugs/timeout-resets-refused-backoff.md)
+- [A tenant's token could learn that another tenant had its name](bugs/token-detects-predecessor.md)
+- [`token create` ignored `--tenant-id 0`](bugs/token-ignores-tenant-id-zero.md)
+- [An error could print a token](bugs/token-in-error.md)
+- [The error for an unknown HTTP path quoted a token](bugs/token-in-unknown-path.md)
+- [A tenant's token could not read just below `deleted_at` through the Go client](bugs/token-read-below-deleted-at.md)
+- [An error could quote a transformed token](bugs/transformed-token-in-error.md)
+- [Transient failures got codes that blame the request](bugs/transient-failure-codes.md)
+- [A truncated manifest made Pebble delete its newest tables](bugs/truncated-manifest.md)
+- [A cluster of two nodes stayed down after a reboot, once a founder had been replaced](bugs/two-nodes-count-retired-founder.md)
+- [Calls without a token held unbounded memory](bugs/unauthenticated-grpc-calls.md)
+- [A node accepted scan bounds of any length, and kept them](bugs/unbounded-scan-key.md)
+- [`token revoke` exited with 0 while a node still accepted the token](bugs/unconfirmed-revocation-succeeds.md)
+- [A timed-out `decommission` advised `undrain` for a retired node](bugs/undrain-advised-for-retired-node.md)
+- [In a mixed cluster, an undrained node refused all new replicas](bugs/undrain-under-an-older-controller.md)
+- [Two floods do not get equal throughput](bugs/unequal-floods.md)
+- [An `admin` token could write to a tenant ID that had not been issued](bugs/unissued-tenant-id.md)
+- [A node without its volume took the only replicas of another node](bugs/unmounted-node-took-sole-voters.md)
+- [An unreadable parent directory failed every backup](bugs/unreadable-parent-fails-backup.md)
+- [A rebuild replaced shards, and said that every shard had a majority](bugs/unreported-rebuild.md)
+- [Small gRPC responses took unbounded memory on a slow link](bugs/unsent-grpc-responses.md)
+- [More input that an unset variable leaves was accepted](bugs/unset-variables.md)
+- [The upgrade test raced with a refused node's exit](bugs/upgrade-test-races-with-exit.md)
+- [`verify` accepted catalog timestamps that were far ahead](bugs/verify-ignores-catalog-timestamps.md)
+- [Two volumes that return at once hide the replicas of a shard (open)](bugs/volumes-hide-replicas.md)
+- [One tenant's waiting gRPC puts used up the small share](bugs/waiting-puts-use-up-the-small-share.md)
+- [A revoked token read and wrote through requests that waited](bugs/waiting-request-outlives-token.md)
+- [Two wrong clocks were reported as overload](bugs/wrong-clocks-reported-as-overload.md)

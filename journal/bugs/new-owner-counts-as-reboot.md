@@ -1,0 +1,13 @@
+# A restart under another user counts as a reboot (open)
+
+**Found** by an independent model that tested restarts.
+
+**Symptom.** With one of three nodes down, another is restarted under a new user after `chown -R`. Its shards wait for the missing node, as after a reboot. Nothing is lost.
+
+**Cause.** Each user has a private directory for the boot memory.
+
+**Why it is open.** Reading the earlier user's record is not enough. The new process must also invalidate it, or that record would confirm an older copy of the disk at a later start under the earlier user.
+So the record would have to be writable by a user who is unknown when it is created. Any local user could then forge the proof that a disk is current.
+The [runbook](../../docs/runbook.md#disks) moves the record with the data directory instead.
+
+**Test.** `TestRecordSurvivesAChangeOfUser` is expected to fail. It needs root.

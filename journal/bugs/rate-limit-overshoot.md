@@ -1,0 +1,30 @@
+# Each node admits a whole rate limit when load starts (open)
+
+**Found by** the developers, in [the first measurements](../decisions/rate-limits-and-monitoring.md): 2,803 puts in the first second at a limit of 1,000.
+
+**Cause.** `limiter.applyResponse` gives a node without recent demand the tenant's whole rate, and its bucket fills to one second of that. It learns of the others' demand
+only with its next report. N nodes can thus admit N times the rate and the burst. No data is lost.
+
+**No fix is free.** Without a message, an idle node cannot tell load on itself alone from load on all nodes. It either admits the whole limit, which is too much in the second case,
+or less, which refuses or delays a tenant under its limit in the first.
+
+**A fix needs** shares that are leased, so that their rates and bursts never sum to more than the limit:
+
+- A node without a share asks the controller at once, and holds the request for that round trip. Granting it may first need a recall from another node.
+- A share expires, and a new controller waits for its predecessor's shares or learns them from reports.
+- While the catalog is unavailable, nodes need a fixed split of the limit. Otherwise a limited tenant's requests depend on the catalog, which they do not today.
+- New messages, gated on a cluster version.
+
+**Attempt.** A node took its demand and 1/N of the unused rate, where N is the smaller of the tenant's shard count and the node count. That needs no message.
+In the simulator, with a limit of 50 and three leaders:
+
+| Load | Today | With 1/N |
+| --- | --- | --- |
+| A flood on three nodes: puts in the first second, three seeds. The bound is 100 | 252 to 263 | 115 to 116 |
+| 40 puts to one shard every 5 s, a sixth of the limit: puts admitted of 200 | 200 | 85 |
+
+The first node to report sees no other demand, which probably explains the remaining excess. The refusals are inherent: without a message, a bound of twice the rate
+leaves an idle node 2/N of it, and they recur with every burst. Refusing a tenant far below its limit is worse than one second of excess, which load control bounds, so the change was not kept.
+The leases were not built.
+
+**Tests.** `TestRateLimitHoldsWhenLoadStartsOnSeveralNodes` is expected to fail. A fix must also pass `TestRateLimitAdmitsBurstsBelowItOnOneNode`.

@@ -1,0 +1,53 @@
+# Finding garbage, and scanning past it
+
+## Problem
+
+A sweep must cost in proportion to the garbage (G6), take bounded steps, and never expose an older version
+by removing a tombstone early (G3). Pebble has no compaction filter. Each deletion also leaves a Pebble tombstone
+that iterators step over until a compaction drops it.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Scan each shard periodically | Not built. It costs in proportion to the data |
+| Find the predecessor when a write is applied | Not built. It puts a seek (about 19 µs) on the apply path, where a write costs 6 µs |
+| One index key for each write | Not built. It doubles the memtable insertions and the deletions |
+| One index record for each shard and batch; delete all older versions of each key | The walk passes the key's earlier deletions: 3,998 steps to remove one version of a key swept 2,000 times |
+| **The same, stopping after as many versions as the key has index entries** | Under 10 steps in that test. 8 µs for each write at 1 KiB, 11 to 13 at 6.5 KiB ([method](../measurements/storage-tuning.md)) |
+
+## Choice
+
+Each shard has a queue of its writes in apply order, with one Pebble key for up to 8 KiB of entries. A step consumes
+a few hundred entries, sorts them, and seeks once for each distinct key whose predecessors are [unknown](../measurements/storage-write-cost.md). Versions and records are deleted in one batch.
+
+- Records are numbered by a running count of writes, not by timestamp. The head and tail are then two integers in
+  memory: the backlog is their difference, an idle shard needs no iterator, the consumed head is never stepped
+  over, and a restart recovers both with two seeks.
+- Because the queue is consumed in order, a key with any number of versions is swept oldest first, and its tombstone last.
+- The count is only a shortcut. A tombstone is removed by walking all older versions, so a wrong index can leak
+  space but cannot bring a value back. That walk passes the key's uncompacted deletions once.
+- A tombstone of a key that was written again stays until that write is swept. Otherwise a key that is deleted and
+  re-created in a loop would repeat the walk every time.
+- The kind and the request ID are in the key's suffix, so sweeps, conditions and duplicate checks fetch no value.
+- A retry record has its timestamp in its key. Without it, a step planned before the record was rewritten would delete the new one.
+- A Raft snapshot carries the queue, which keeps the order and needs no rebuild.
+
+## Splits and merges
+
+Sharing the parent's queue between both halves would tie their sweeps and snapshots together, and copying it costs time in proportion to the
+backlog. Instead the new owner of a span gets two rescan records, for versions and retry records: "remove all garbage at or below this stamp here".
+They wait in the queue like any record, so the invariant holds again before later writes are consumed. A step visits 2,048 entries and
+rewrites its record with the resume key. The price is one pass over the span's keys for each split or merge.
+
+The first version, committed before its test, refused its own record for retry records and stopped the node at the first sweep after a split.
+
+## Scans
+
+Counting the versions that a scan sees does not bound it: one `Next` passes any number of Pebble tombstones.
+`NextWithLimit` bounds by key, and no suitable key is known in advance. The scan therefore lowers the limit from
+`SkipPoint`, which Pebble calls for each deleted key too, and so pauses at every one. With 40,000 swept keys,
+a page stops after 20,000 steps and returns a resume key. `TestScanPageWorkIsBoundedAcrossTombstones` fails if Pebble's behaviour changes.
+
+Point reads are not bounded in this way. A `Get` of a deleted and swept key passes that key's deletions until they are compacted,
+or, if there are over 1,000, until a range deletion over them is flushed.
