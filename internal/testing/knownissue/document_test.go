@@ -52,13 +52,10 @@ func isMarked(function *ast.FuncDecl) bool {
 	return false
 }
 
-func TestReadmeListsExactlyTheMarkedTests(t *testing.T) {
-	readme, err := os.ReadFile(filepath.Join(repositoryRoot, "README.md"))
+func TestKnownIssuesListsExactlyTheMarkedTests(t *testing.T) {
+	document, err := os.ReadFile(filepath.Join(repositoryRoot, "KNOWN_ISSUES.md"))
 	require.NoError(t, err)
-	_, section, isFound := strings.Cut(string(readme), "\n## Known issues\n")
-	require.True(t, isFound, "README.md has no section Known issues")
-	section, _, _ = strings.Cut(section, "\n## ")
-	listed := regexp.MustCompile(`\bTest[A-Z]\w*`).FindAllString(section, -1)
+	listed := regexp.MustCompile(`\bTest[A-Z]\w*`).FindAllString(string(document), -1)
 	slices.Sort(listed)
-	require.ElementsMatch(t, slices.Compact(listed), listMarkedFunctions(t), "list A is README.md, and list B the marked tests")
+	require.ElementsMatch(t, slices.Compact(listed), listMarkedFunctions(t), "list A is KNOWN_ISSUES.md, and list B the marked tests")
 }
