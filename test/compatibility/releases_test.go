@@ -34,6 +34,7 @@ type release struct {
 var releases = map[clusterversion.Version]release{
 	clusterversion.Legacy:  {commit: "11d02b0", schemaDigest: "8908fa88e95899c6"},
 	clusterversion.Initial: {commit: "457dfda", schemaDigest: "d88d700097b3b4a3"},
+	clusterversion.Fenced:  {commit: "b6f5f55", schemaDigest: "0ffb96587ca6413c"},
 }
 
 // listSchemaFiles returns the compiled .proto files of package wire, which have no comments.

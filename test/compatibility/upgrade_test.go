@@ -25,7 +25,7 @@ func TestRollingUpgrade(t *testing.T) {
 		checkRollingUpgrade(t, current, buildBinary(t, repositoryRoot,
 			"-X main.releaseVersion=next -X github.com/driftproof/driftproof/internal/base/clusterversion.supportsNextVersion=true"))
 	})
-	for version := supported.Minimum; version < supported.Maximum; version++ {
+	for version := clusterversion.Fenced; version < supported.Maximum; version++ {
 		t.Run(fmt.Sprint("from version ", version), func(t *testing.T) { checkRollingUpgrade(t, buildRelease(t, version), current) })
 	}
 	if *predecessorBinary != "" {

@@ -29,9 +29,11 @@ const (
 	Initial Version = 2
 	// Fenced adds the fields by which nodes refuse outdated evidence and commands.
 	Fenced Version = 3
+	// Extended adds the messages and records that CHANGELOG.md lists for cluster version 4.
+	Extended Version = 4
 
 	oldest = Initial
-	latest = Fenced
+	latest = Extended
 )
 
 // supportsNextVersion is set to "true" by the linker for upgrade tests. The additional version has no feature.
