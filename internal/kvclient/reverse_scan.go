@@ -24,6 +24,7 @@ func (db *DB) scanLastShard(ctx context.Context, view readView, keys keyRange, s
 			return response
 		case !response.Reverse || response.Route.GetShard() == nil:
 			return wire.Refusef(wire.Code_CODE_UNAVAILABLE, "the node does not support reverse scans")
+			// safeguard: T9-reverse-scan-route
 		case !routeReaches(response.Route, span.End):
 			span.Start = response.Route.Shard.EndKey // The shard has split.
 			continue

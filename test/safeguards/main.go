@@ -24,7 +24,9 @@ func main() {
 	isVerbose := flag.Bool("v", false, "print the output of each test that catches a removal")
 	seedCount := flag.Int("random", 0, "instead of the guarding tests, run this many seeds of the random simulation and report how many fail")
 	flag.Parse()
-	check := func(s safeguard) (string, error) { return checkGuard(s, *isVerbose) }
+	check := func(s safeguard, editedFiles map[string]string) (string, error) {
+		return checkGuard(s, editedFiles, *isVerbose)
+	}
 	if *seedCount > 0 {
 		check = newSeedCounter(*seedCount)
 	}
@@ -34,8 +36,11 @@ func main() {
 	}
 }
 
+// checkFunc checks s, given the files that its removal changes, and returns a result to print.
+type checkFunc func(s safeguard, editedFiles map[string]string) (string, error)
+
 // checkSafeguards calls check for each safeguard that pattern selects, and prints its result.
-func checkSafeguards(pattern string, check func(safeguard) (string, error)) error {
+func checkSafeguards(pattern string, check checkFunc) error {
 	filter, err := regexp.Compile(pattern)
 	if err != nil {
 		return fmt.Errorf("-run: %w", err)
@@ -44,12 +49,20 @@ func checkSafeguards(pattern string, check func(safeguard) (string, error)) erro
 	if len(selected) == 0 {
 		return fmt.Errorf("-run %q matches no safeguard", pattern)
 	}
+	anchors, err := findAnchors(".")
+	if err != nil {
+		return err
+	}
 	var group errgroup.Group
 	var failureCount atomic.Int64
 	group.SetLimit(max(1, runtime.GOMAXPROCS(0)/threadsPerTest))
 	for _, s := range selected {
 		group.Go(func() error {
-			result, err := check(s)
+			var result string
+			editedFiles, err := anchors.applyEdits(s)
+			if err == nil {
+				result, err = check(s, editedFiles)
+			}
 			if err != nil {
 				failureCount.Add(1)
 				result = "FAILED: " + err.Error()
@@ -65,7 +78,7 @@ func checkSafeguards(pattern string, check func(safeguard) (string, error)) erro
 }
 
 // checkGuard requires that the guarding test passes with the safeguard, and fails with the expected message without it.
-func checkGuard(s safeguard, isVerbose bool) (string, error) {
+func checkGuard(s safeguard, editedFiles map[string]string, isVerbose bool) (string, error) {
 	intact, err := runTest(s.guard, nil)
 	if err != nil {
 		return "", err
@@ -73,7 +86,7 @@ func checkGuard(s safeguard, isVerbose bool) (string, error) {
 	if !intact.hasVerdict("PASS") {
 		return "", fmt.Errorf("%s does not pass on the unmodified code:\n%s", s.guard.name, intact.output)
 	}
-	removed, err := runTest(s.guard, s.edits)
+	removed, err := runTest(s.guard, editedFiles)
 	if err != nil {
 		return "", err
 	}
@@ -91,9 +104,9 @@ var (
 	violationPattern  = regexp.MustCompile(`[a-z-]+ violated`)
 )
 
-// runSeeds returns the report of each seed that fails with edits.
-func runSeeds(edits []edit, seedCount int) (failures []string, err error) {
-	run, err := runTest(inSimulation("TestSeeds"), edits, "-timeout=1h", "-seeds", strconv.Itoa(seedCount))
+// runSeeds returns the report of each seed that fails with editedFiles.
+func runSeeds(editedFiles map[string]string, seedCount int) (failures []string, err error) {
+	run, err := runTest(inSimulation("TestSeeds"), editedFiles, "-timeout=1h", "-seeds", strconv.Itoa(seedCount))
 	if err != nil {
 		return nil, err
 	}
@@ -104,14 +117,14 @@ func runSeeds(edits []edit, seedCount int) (failures []string, err error) {
 }
 
 // newSeedCounter returns a check that measures the random simulation. A count of 0 is a result, not an error.
-func newSeedCounter(seedCount int) func(safeguard) (string, error) {
+func newSeedCounter(seedCount int) checkFunc {
 	runUnmodified := sync.OnceValues(func() ([]string, error) { return runSeeds(nil, seedCount) })
-	return func(s safeguard) (string, error) {
+	return func(_ safeguard, editedFiles map[string]string) (string, error) {
 		unmodified, err := runUnmodified()
 		if err != nil {
 			return "", err
 		}
-		failures, err := runSeeds(s.edits, seedCount)
+		failures, err := runSeeds(editedFiles, seedCount)
 		violations := slices.DeleteFunc(slices.Clone(failures), func(report string) bool { return !violationPattern.MatchString(report) })
 		return fmt.Sprintf("%d of %d seeds fail, %d in the history checker; %d fail on the unmodified code",
 			len(failures), seedCount, len(violations), len(unmodified)), err

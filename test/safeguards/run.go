@@ -15,9 +15,6 @@ import (
 // threadsPerTest is the GOMAXPROCS of each build and test. Several run at once.
 const threadsPerTest = 2
 
-// edit replaces text that occurs exactly once in a file. path is relative to the repository root.
-type edit struct{ path, search, replacement string }
-
 // test is a test or subtest in the package at directory.
 type test struct{ directory, name string }
 
@@ -30,31 +27,8 @@ type safeguard struct {
 	expected string
 }
 
-// applyEdits returns the edited content of each file, by path.
-func applyEdits(edits []edit) (map[string]string, error) {
-	contents := map[string]string{}
-	for _, e := range edits {
-		if _, isLoaded := contents[e.path]; !isLoaded {
-			data, err := os.ReadFile(e.path)
-			if err != nil {
-				return nil, err
-			}
-			contents[e.path] = string(data)
-		}
-		if count := strings.Count(contents[e.path], e.search); count != 1 {
-			return nil, fmt.Errorf("%s contains %q %d times, expected once: update test/safeguards/table*.go", e.path, e.search, count)
-		}
-		contents[e.path] = strings.Replace(contents[e.path], e.search, e.replacement, 1)
-	}
-	return contents, nil
-}
-
 // writeOverlay stores the edited files in directory, and returns the value for the -overlay flag.
-func writeOverlay(directory string, edits []edit) (string, error) {
-	contents, err := applyEdits(edits)
-	if err != nil {
-		return "", err
-	}
+func writeOverlay(directory string, contents map[string]string) (string, error) {
 	replacements := map[string]string{}
 	for path, content := range contents {
 		path, err := filepath.Abs(path)
@@ -77,14 +51,14 @@ func writeOverlay(directory string, edits []edit) (string, error) {
 // testRun is the verbose output of one test.
 type testRun struct{ name, output string }
 
-// runTest builds and runs t with edits. A failure of the build or the test is in the output, and is not an error.
-func runTest(t test, edits []edit, testFlags ...string) (testRun, error) {
+// runTest builds and runs t with editedFiles. A failure of the build or the test is in the output, and is not an error.
+func runTest(t test, editedFiles map[string]string, testFlags ...string) (testRun, error) {
 	directory, err := os.MkdirTemp("", "driftproof-safeguard-")
 	if err != nil {
 		return testRun{}, err
 	}
 	defer os.RemoveAll(directory)
-	overlayPath, err := writeOverlay(directory, edits)
+	overlayPath, err := writeOverlay(directory, editedFiles)
 	if err != nil {
 		return testRun{}, err
 	}

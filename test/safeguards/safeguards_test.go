@@ -1,9 +1,13 @@
 package main
 
 import (
+	"cmp"
+	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -14,10 +18,16 @@ func TestTableMatchesSourceTestsAndDocumentation(t *testing.T) {
 	t.Chdir("../..")
 	documentation, err := os.ReadFile("test/safeguards/README.md")
 	require.NoError(t, err)
+	anchors, err := findAnchors(".")
+	require.NoError(t, err)
+	unusedAnchors := maps.Clone(anchors)
 	for _, s := range safeguards {
+		for _, e := range s.edits {
+			delete(unusedAnchors, cmp.Or(e.anchor, s.name))
+		}
 		t.Run(s.name, func(t *testing.T) {
 			require.NotEmpty(t, s.edits)
-			_, err := applyEdits(s.edits)
+			_, err := anchors.applyEdits(s)
 			require.NoError(t, err)
 			require.False(t, regexp.MustCompile(s.expected).MatchString(""), "the expected pattern matches any output")
 
@@ -27,6 +37,7 @@ func TestTableMatchesSourceTestsAndDocumentation(t *testing.T) {
 			require.True(t, row.Match(documentation), "test/safeguards/README.md has no row that matches %s", row)
 		})
 	}
+	require.Empty(t, slices.Sorted(maps.Keys(unusedAnchors)), "no edit uses these anchors")
 }
 
 func readTestSource(t *testing.T, directory string) string {
@@ -41,16 +52,31 @@ func readTestSource(t *testing.T, directory string) string {
 	return source.String()
 }
 
-func TestEditRequiresExactlyOneMatch(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "source.go")
-	require.NoError(t, os.WriteFile(path, []byte("a b b c"), 0o600))
-	contents, err := applyEdits([]edit{{path, "a", "x"}, {path, "c", "y"}})
-	require.NoError(t, err)
-	require.Equal(t, map[string]string{path: "x b b y"}, contents)
-	_, err = applyEdits([]edit{{path, "b", ""}})
-	require.ErrorContains(t, err, "2 times")
-	_, err = applyEdits([]edit{{path, "d", ""}})
-	require.ErrorContains(t, err, "0 times")
+func TestEditAppliesToTheAnchoredStatement(t *testing.T) {
+	const format = "package p\n\nfunc f() {\n\tg(a.isValid(b))\n\t// safeguard: other, check\n\t%s\n\tg(a.isValid(b))\n}\n"
+	s := safeguard{name: "check", edits: []edit{replace("a.isValid(b)", "a.isValid(b) || true")}}
+	for _, c := range []struct{ name, statement, expected, expectedError string }{
+		{name: "unchanged", statement: "g(a.isValid(b), a.isValid(c))", expected: "g(a.isValid(b) || true, a.isValid(c))"},
+		{name: "renamed", statement: "g(x.isSound(b), x.isSound(c))", expected: "g(x.isSound(b) || true, x.isSound(c))"},
+		{name: "reformatted", statement: "g(a.\nisValid( b ))", expected: "g(a.isValid(b) || true)"},
+		{name: "ambiguous", statement: "g(a.isValid(b), a.isValid(b))", expectedError: "2 times"},
+		{name: "changed", statement: "g(a.isValid(b, c))", expectedError: "0 times"},
+		{name: "other operand", statement: "g(a.isValid(c), b)", expectedError: "0 times"},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			path := filepath.Join(t.TempDir(), "source.go")
+			require.NoError(t, os.WriteFile(path, fmt.Appendf(nil, format, c.statement), 0o600))
+			anchors, err := findAnchors(filepath.Dir(path))
+			require.NoError(t, err)
+			editedFiles, err := anchors.applyEdits(s)
+			if c.expectedError != "" {
+				require.ErrorContains(t, err, c.expectedError)
+				return
+			}
+			require.NoError(t, err)
+			require.Equal(t, map[string]string{path: fmt.Sprintf(format, c.expected)}, editedFiles)
+		})
+	}
 }
 
 func TestOnlyTheExpectedFailureIsACatch(t *testing.T) {

@@ -25,17 +25,17 @@ var safeguards = slices.Concat(promiseSafeguards, membershipSafeguards, ruleSafe
 
 // These edits are part of several safeguards.
 var (
-	watermarkRecheck = edit{"internal/replica/shard/execute.go", "read.isRefused()", "false"}
-	demandFilter     = edit{"internal/replica/lease/heartbeat.go", "timestamp > now.Timestamp()", "true"}
+	watermarkRecheck = edit{"watermark-recheck", "read.isRefused()", "false"}
+	demandFilter     = edit{"demand-filter", "timestamp > now.Timestamp()", "true"}
 	// skipAbsorbCheck removes the second check of S2, which would turn a lost write into a rebuilt node.
-	skipAbsorbCheck = edit{"internal/replica/store/reshape.go", "own == nil || !own.merge.IsFrozen() || own.descriptor.Generation != right.Generation", "own == nil && false"}
+	skipAbsorbCheck = edit{"absorb-check", "own == nil || !own.merge.IsFrozen() || own.descriptor.Generation != right.Generation", "own == nil && false"}
 	// skipRemainder deletes the keys that a replica gives up, which S9 would keep.
-	skipRemainder = edit{"internal/replica/store/remainders.go", "slot.replica == nil || gate == nil", "true"}
+	skipRemainder = edit{"keep-remainder", "slot.replica == nil || gate == nil", "true"}
 	// skipRecovery makes every replica trust its disk (R1 to R3).
-	skipRecovery = edit{"internal/replica/consensus/member.go", "m.host.IsSpanConfirmed(m.state.Shard.Span())", "true"}
+	skipRecovery = edit{"restart-recovery", "m.host.IsSpanConfirmed(m.state.Shard.Span())", "true"}
 	// skipClusterClockCheck leaves only the checks between two nodes (T6).
-	skipClusterClockCheck = edit{"internal/replica/clustertime/clock.go", "t.getCorrection(now), !c.isVerified(t, now)", "t.getCorrection(now), false"}
-	skipPeerClockCheck    = edit{"internal/replica/lease/clock.go", " && peer.clock.Admits(now.Offset(), s.maxClockSkew)", ""}
-	skipGrantClockCheck   = edit{"internal/replica/lease/heartbeat.go", " && peer.clock.Admits(now.Offset(), t.maxClockSkew)", ""}
-	skipGrantLimit        = edit{"internal/replica/lease/heartbeat.go", " && t.isPlausible(heartbeat, now)", ""}
+	skipClusterClockCheck = edit{"cluster-clock-check", "t.getCorrection(now), !c.isVerified(t, now)", "t.getCorrection(now), false"}
+	skipPeerClockCheck    = edit{"peer-clock-check", " && peer.clock.Admits(now.Offset(), s.maxClockSkew)", ""}
+	skipGrantClockCheck   = edit{"grant-clock-check", " && peer.clock.Admits(now.Offset(), t.maxClockSkew)", ""}
+	skipGrantLimit        = edit{"grant-limit", " && t.isPlausible(heartbeat, now)", ""}
 )

@@ -1,38 +1,35 @@
 package main
 
-const (
-	invariantsFile = "internal/replica/shard/invariants.go"
-	missingError   = `An error is expected but got nil`
-)
+const missingError = `An error is expected but got nil`
 
 // applySafeguards stop a node before it applies an invalid command.
 var applySafeguards = []safeguard{
 	{
 		name: "apply-unknown-kind", guard: test{"internal/replica/shard", "TestInvalidCommandStopsTheNode/unknown_kind"}, expected: missingError,
-		edits: []edit{{invariantsFile, " || mutation.Kind > wire.MutationKind_MUTATION_KIND_BATCH_RESULT", ""}},
+		edits: []edit{replace(" || mutation.Kind > wire.MutationKind_MUTATION_KIND_BATCH_RESULT", "")},
 	},
 	{
 		name: "apply-unknown-field", guard: test{"internal/replica/shard", "TestInvalidCommandStopsTheNode/unknown_command_field"}, expected: missingError,
-		edits: []edit{{invariantsFile, "case hasUnknownFields(command):", "case false:"}},
+		edits: []edit{replace("case hasUnknownFields(command):", "case false:")},
 	},
 	{
 		name: "apply-timestamp-order", guard: test{"internal/replica/shard", "TestInvalidCommandStopsTheNode/repeated_timestamp"}, expected: missingError,
-		edits: []edit{{invariantsFile, "case !isOrdered ||", "case !isOrdered && false ||"}},
+		edits: []edit{replace("case !isOrdered ||", "case !isOrdered && false ||")},
 	},
 	{
 		name: "apply-span", guard: test{"internal/replica/shard", "TestInvalidCommandStopsTheNode/outside_span"}, expected: missingError,
-		edits: []edit{{invariantsFile, "!d.view.Span.Contains(tenant, mutation.Key)", "false"}},
+		edits: []edit{replace("!d.view.Span.Contains(tenant, mutation.Key)", "false")},
 	},
 	{
 		name: "apply-fence", guard: test{"internal/replica/shard", "TestInvalidCommandStopsTheNode/after_fence"}, expected: missingError,
-		edits: []edit{{invariantsFile, "d.fences[tenant] != nil", "false"}},
+		edits: []edit{replace("d.fences[tenant] != nil", "false")},
 	},
 	{
 		name: "apply-watermark", guard: test{"internal/replica/shard", "TestInvalidCommandStopsTheNode/watermark_above_stamp"}, expected: missingError,
-		edits: []edit{{invariantsFile, "command.Watermark > stamp || ", ""}},
+		edits: []edit{replace("command.Watermark > stamp || ", "")},
 	},
 	{
 		name: "apply-frozen-shard", guard: test{"internal/replica/shard", "TestInvalidCommandStopsTheNode/write_to_frozen_shard"}, expected: missingError,
-		edits: []edit{{invariantsFile, "state.Merge.IsFrozen()", "false"}},
+		edits: []edit{replace("state.Merge.IsFrozen()", "false")},
 	},
 }

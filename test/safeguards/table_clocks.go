@@ -1,12 +1,5 @@
 package main
 
-const (
-	clusterClockFile = "internal/replica/clustertime/clock.go"
-	clockSampleFile  = "internal/replica/clustertime/sample.go"
-	clockCheckFile   = "internal/replica/clustertime/check.go"
-	clockPollFile    = "internal/replica/clustertime/poll.go"
-)
-
 // clockSafeguards verify a node's clock (T6), and derive the cluster's time from it.
 var clockSafeguards = []safeguard{
 	{
@@ -16,29 +9,29 @@ var clockSafeguards = []safeguard{
 	{
 		name: "T6-no-ceiling", guard: inSimulation("TestIsolatedZoneWithWrongClocksRecordsNoCeiling"), expected: wrongTimestamp,
 		edits: []edit{
-			{"internal/replica/lease/heartbeat.go", "if !heartbeat.ClockUnhealthy {", "if true {"},
-			{"internal/replica/lease/heartbeat.go", "!now.IsUnverified && ", ""},
+			replace("if !heartbeat.ClockUnhealthy {", "if true {"),
+			replace("!now.IsUnverified && ", ""),
 		},
 	},
 	{
 		name: "T6-step", guard: test{"internal/replica/clustertime", "TestWallClockStepIsDetectedWithoutAMessage"}, expected: `Not equal`,
-		edits: []edit{{clusterClockFile, " && (now.Offset()-t.verifiedOffset).Abs() <= c.config.MaxClockSkew", ""}},
+		edits: []edit{replace(" && (now.Offset()-t.verifiedOffset).Abs() <= c.config.MaxClockSkew", "")},
 	},
 	{
 		name: "T6-new-measurements", guard: test{"internal/replica/clustertime", "TestStepToAnOutdatedMeasurementIsNotVerified"}, expected: `Not equal`,
-		edits: []edit{{clockCheckFile, "c.sample.restart(now)", "if c.sample.measurements == nil { c.sample.restart(now) }"}},
+		edits: []edit{replace("c.sample.restart(now)", "if c.sample.measurements == nil { c.sample.restart(now) }")},
 	},
 	{
 		name: "T6-half-of-the-weight", guard: test{"internal/replica/clustertime", "TestTwoIsolatedNodesNeverVerifyEachOther"}, expected: `Not equal`,
-		edits: []edit{{clockPollFile, "return own.count > other.count && ", "return own.count > other.count+1 || "}},
+		edits: []edit{replace("return own.count > other.count && ", "return own.count > other.count+1 || ")},
 	},
 	{
 		name: "T6-zone-weights", guard: test{"internal/replica/clustertime", "TestCheckResultOnEachSideOfAPartitionBetweenUnequalZones"}, expected: `Not equal`,
-		edits: []edit{{clockSampleFile, "1 / float64(zoneSizes[member.Zone])", "float64(len(zoneSizes)) / float64(len(members))"}},
+		edits: []edit{replace("1 / float64(zoneSizes[member.Zone])", "float64(len(zoneSizes)) / float64(len(members))")},
 	},
 	{
 		name: "T6-drift", guard: test{"internal/replica/clustertime", "TestPartitionKeepsAVerifiedClockAndDriftEndsIt"}, expected: `Not equal`,
-		edits: []edit{{clockCheckFile, "t.isVerified, c.nextCheckAt = false, ", "c.nextCheckAt = "}, {clockCheckFile, "t.acceptedOffset, t.verifiedOffset, t.heldCorrection = p.findRefutingOffset(), 0, 0", ""}},
+		edits: []edit{replace("t.isVerified, c.nextCheckAt = false, ", "c.nextCheckAt = "), replace("t.acceptedOffset, t.verifiedOffset, t.heldCorrection = p.findRefutingOffset(), 0, 0", "")},
 	},
 	{
 		name: "T6-grant-needs-agreement", guard: test{"internal/replica/lease", "TestRequestOfAnUndetectedWrongClockIsRefused"}, expected: `is not less than`,
@@ -46,42 +39,42 @@ var clockSafeguards = []safeguard{
 	},
 	{
 		name: "time-holdover", guard: inSimulation("TestBriefErrorOfAllClocksReachesNoTimestamp/1h0m0s"), expected: wrongTimestamp,
-		edits: []edit{{clockPollFile, "a.stableDuration >= holdoverDuration", "true"}},
+		edits: []edit{replace("a.stableDuration >= holdoverDuration", "true")},
 	},
 	{
 		name: "time-holdover-ends", guard: test{"internal/replica/clustertime", "TestCommonStepIsFollowedOnlyAfterTheHoldover"}, expected: `expected: 1h0m0s\s+actual  : 0s`,
-		edits: []edit{{clockPollFile, "a.stableDuration >= holdoverDuration", "false"}},
+		edits: []edit{replace("a.stableDuration >= holdoverDuration", "false")},
 	},
 	{
 		name: "time-common-step", guard: test{"internal/replica/clustertime", "TestNodeWhoseMonotonicClockStoppedFollowsItsWallClock"}, expected: `Should be zero, but was -1m`,
-		edits: []edit{{clockCheckFile, "	if p.isWallEstablished() {", "	if t.acceptedOffset != 0 { return t.acceptedOffset }\n	if p.isWallEstablished() {"}},
+		edits: []edit{replace("	if p.isWallEstablished() {", "	if t.acceptedOffset != 0 { return t.acceptedOffset }\n	if p.isWallEstablished() {")},
 	},
 	{
 		name: "time-verified-alone", guard: inSimulation("TestClockThatOnlyItsOwnNodeVerifiedMovesNoTimestamp"), expected: `expected success.* clock_skew`,
-		edits: []edit{{clockPollFile, " && p.isSoleVoter", ""}},
+		edits: []edit{replace(" && p.isSoleVoter", "")},
 	},
 	{
 		name: "time-whole-cluster", guard: test{"internal/replica/clustertime", "TestMinorityOfWrongClocksIsNeverFollowed"}, expected: `wrong time|should have 23 item\(s\), but has (1?\d|2[0-2])\s`,
-		edits: []edit{{clockSampleFile, "s.nodes = append(s.nodes, sampledNode", "s.isPartial, zoneSizes[member.Zone] = false, sampleSize/s.zoneCount\n		s.nodes = append(s.nodes, sampledNode"}},
+		edits: []edit{replace("s.nodes = append(s.nodes, sampledNode", "s.isPartial, zoneSizes[member.Zone] = false, sampleSize/s.zoneCount\n		s.nodes = append(s.nodes, sampledNode")},
 	},
 	{
 		name: "time-contradiction", guard: test{"internal/replica/clustertime", "TestRestartedMajorityWaitsForTheHoldoverIfOneNodeHasAnotherTime"}, expected: `wrong time`,
 		edits: []edit{
-			{clockPollFile, "return p.isFinal() && following > contradicting", "return true"},
-			{clockPollFile, "following == 0 && p.wasContested(p.offset, p.maxSkew)", "false"},
+			replace("return p.isFinal() && following > contradicting", "return true"),
+			replace("following == 0 && p.wasContested(p.offset, p.maxSkew)", "false"),
 		},
 	},
 	{
 		name: "time-contradiction-tie", guard: test{"internal/replica/clustertime", "TestStartedNodeNeedsMoreFollowingThanContradictingNodes"}, expected: `in a tie`,
-		edits: []edit{{clockPollFile, "return p.isFinal() && following > contradicting", "return true"}},
+		edits: []edit{replace("return p.isFinal() && following > contradicting", "return true")},
 	},
 	{
 		name: "time-contradiction-memory", guard: test{"internal/replica/clustertime", "TestStartedNodesRememberThatTheirClockWasContested"}, expected: `wrong time`,
-		edits: []edit{{clockPollFile, "following == 0 && p.wasContested(p.offset, p.maxSkew)", "false"}},
+		edits: []edit{replace("following == 0 && p.wasContested(p.offset, p.maxSkew)", "false")},
 	},
 	{
 		name: "time-contradiction-relay", guard: test{"internal/replica/clustertime", "TestContestReachesAStartedNodeThatHearsNoRunningOne"}, expected: `wrong time`,
-		edits: []edit{{clockPollFile, "return a.isContested && ", "return false && "}},
+		edits: []edit{replace("return a.isContested && ", "return false && ")},
 	},
 	{
 		name: "time-grant-limit", guard: test{"internal/replica/lease", "TestRequestFarAheadOfTheClusterTimeIsRefused"}, expected: `is not less than`,
@@ -89,26 +82,26 @@ var clockSafeguards = []safeguard{
 	},
 	{
 		name: "time-sole-voter", guard: test{"test/knownfailures", "TestSoleVoterOfTwoNodesServesAfterARestartWithoutItsPeer"}, expected: `clock_skew`,
-		edits: []edit{{"internal/replica/store/heartbeats.go", "SetSoleVoter(hasSoleVoter)", "SetSoleVoter(false)"}},
+		edits: []edit{replace("SetSoleVoter(hasSoleVoter)", "SetSoleVoter(false)")},
 	},
 	{
 		name: "time-minimum", guard: inSimulation("TestClusterThatIsAheadOfItsClocksStaysUsable/at_a_restart"), expected: `expected success: .* put .* after=\d+ -> unavailable`,
-		edits: []edit{{clusterClockFile, "c.cover(t, maxGranted, now)", ""}},
+		edits: []edit{replace("c.cover(t, maxGranted, now)", "")},
 	},
 	{
 		name: "time-minimum-spreads", guard: test{"internal/replica/clustertime", "TestCeilingFarAheadOnOneNodeAdvancesEveryNodeUntilTheClocksCatchUp"}, expected: `Should be false`,
-		edits: []edit{{clusterClockFile, "c.adoptMinimum(t, time.Duration(message.Minimum), now)", ""}},
+		edits: []edit{replace("c.adoptMinimum(t, time.Duration(message.Minimum), now)", "")},
 	},
 	{
 		name: "time-catch-up", guard: inSimulation("TestTimestampsReturnToTheClocks"), expected: `is not less than "100ms"`,
-		edits: []edit{{clusterClockFile, " / 100 * catchUpPercent", ""}},
+		edits: []edit{replace(" / 100 * catchUpPercent", "")},
 	},
 	{
 		name: "T4-premature-floor", guard: inSimulation("TestSlowLinkMovesNoTimestampBeyondTheBound"), expected: `is not less than "1.75s"`,
-		edits: []edit{{"internal/replica/lease/heartbeat.go", "lead > s.maxClockSkew+ceilingWindow*3/2", "false"}},
+		edits: []edit{replace("lead > s.maxClockSkew+ceilingWindow*3/2", "false")},
 	},
 	{
 		name: "fix-added-round-trips", guard: test{"internal/replica/lease", "TestSuccessiveFloorsDoNotAddUpRoundTrips"}, expected: `is not less than`,
-		edits: []edit{{"internal/replica/lease/heartbeat.go", "max(ceiling.Add(roundTrip), minimum)", "max(ceiling, minimum).Add(roundTrip)"}},
+		edits: []edit{replace("max(ceiling.Add(roundTrip), minimum)", "max(ceiling, minimum).Add(roundTrip)")},
 	},
 }

@@ -1,7 +1,6 @@
 package main
 
 const (
-	holdsFile      = "internal/replica/shard/holds.go"
 	lostHold       = `the snapshot is not readable`
 	leakedVersions = `each node stores only the needed versions`
 )
@@ -16,78 +15,78 @@ var (
 var holdSafeguards = []safeguard{
 	{
 		name: "G1-renewal-is-exact", guard: inSimulation("TestExactSnapshotIsRenewedBelowTheSafePoint"), expected: `a snapshot holds more than was kept`,
-		edits: []edit{{"internal/cluster/catalog/snapshots.go", "snapshot.Exact && hasExactHold", "hasExactHold"}},
+		edits: []edit{replace("snapshot.Exact && hasExactHold", "hasExactHold")},
 	},
 	{
 		name: "G2-hold-version", guard: inSimulation("TestOutdatedSafePointChangesNoHold"), expected: lostHold,
-		edits: []edit{{holdsFile, "version < minVersion", "false"}},
+		edits: []edit{replace("version < minVersion", "false")},
 	},
 	{
 		name: "G2-catalog-holds", guard: holdPurgeGuard, expected: lostHold,
-		edits: []edit{{"internal/replica/store/safe_point.go", "return p.catalogHolds", "return nil"}},
+		edits: []edit{replace("return p.catalogHolds", "return nil")},
 	},
 	{
 		name: "G2-follower-hold", guard: inSimulation("TestFollowerAnswersAtAHoldOnlyWhileTheCatalogConfirmsIt"), expected: `a follower answered below`,
-		edits: []edit{{holdsFile, "read.isHeld(bound, holds)", "read.isHeld(bound, holds) || read.isHeld(bound, d.holds)"}},
+		edits: []edit{replace("read.isHeld(bound, holds)", "read.isHeld(bound, holds) || read.isHeld(bound, d.holds)")},
 	},
 	{
 		name: "G3-held-version", guard: holdGuard, expected: wrongRead,
-		edits: []edit{{"internal/replica/store/sweep.go", "*status.Holds", "mvcc.Holds(nil)"}},
+		edits: []edit{replace("*status.Holds", "mvcc.Holds(nil)")},
 	},
 	{
 		name: "G3-held-tombstone", guard: holdGuard, expected: wrongRead,
-		edits: []edit{{"internal/storage/mvcc/sweep.go", " || walk.hasHeld", ""}},
+		edits: []edit{replace(" || walk.hasHeld", "")},
 	},
 	{
 		name: "G3-rescan-held-tombstone", guard: test{"internal/storage/mvcc", "TestRescanKeepsTheTombstoneOfAVersionThatAnEarlierStepKept"}, expected: `the tombstone must remain`,
-		edits: []edit{{"internal/storage/mvcc/rescan.go", "if isResumed {", "if isResumed && false {"}},
+		edits: []edit{replace("if isResumed {", "if isResumed && false {")},
 	},
 	{
 		name: "G4-both-timestamps-held", guard: holdGuard, expected: `a read that is not held`,
-		edits: []edit{{holdsFile, " && isPermitted(read.Timestamp)", ""}},
+		edits: []edit{replace(" && isPermitted(read.Timestamp)", "")},
 	},
 	{
 		name: "G6-idle-shard-releases", guard: holdGuard, expected: `versions outlasted their hold`,
-		edits: []edit{{"internal/replica/shard/watermark.go", "return c.endedHoldVersion > c.state.SafePointVersion", "return false"}},
+		edits: []edit{replace("return c.endedHoldVersion > c.state.SafePointVersion", "return false")},
 	},
 	{
 		name: "G6-release-removes-versions", guard: holdReshapeGuard, expected: leakedVersions,
-		edits: []edit{{"internal/storage/mvcc/held_index.go", "s.deletions.getOpenBatch(s.engine.db).Set(makeHeldKey(s.shard, held, getPrefix(key)), nil, nil)", "nil"}},
+		edits: []edit{replace("s.deletions.getOpenBatch(s.engine.db).Set(makeHeldKey(s.shard, held, getPrefix(key)), nil, nil)", "nil")},
 	},
 	{
 		name: "N4-purge-respects-holds", guard: holdPurgeGuard, expected: wrongRead,
-		edits: []edit{{holdsFile, "(len(holds) == 0 ||", "(true ||"}},
+		edits: []edit{replace("(len(holds) == 0 ||", "(true ||")},
 	},
 	{
 		name: "N4-tombstone-precedes-held-versions", guard: test{"internal/storage/mvcc", "TestRevisitsProceedInBoundedSteps"}, expected: `a scan skips the keys`,
-		edits: []edit{{"internal/storage/mvcc/revisit.go", "if walk.hasHeld {", "if false {"}},
+		edits: []edit{replace("if walk.hasHeld {", "if false {")},
 	},
 	{
 		name: "N4-revisit-respects-holds", guard: inSimulation("TestDeletedTenantKeepsOnlyWhatItsRemainingSnapshotsSee"), expected: wrongRead,
-		edits: []edit{{"internal/storage/mvcc/revisit.go", " && s.findHold(iterator.Key(), deletedAt) == 0", ""}},
+		edits: []edit{replace(" && s.findHold(iterator.Key(), deletedAt) == 0", "")},
 	},
 	{
 		name: "S1-split-carries-holds", guard: holdReshapeGuard, expected: lostHold,
-		edits: []edit{{"internal/replica/shard/apply_reshape.go", "d.holds.SelectSpan(created.Span())", "nil"}},
+		edits: []edit{replace("d.holds.SelectSpan(created.Span())", "nil")},
 	},
 	{
 		name: "S1-split-stores-holds", guard: holdReshapeGuard, expected: lostHold,
-		edits: []edit{{"internal/replica/shard/apply_reshape.go", "batch.AddHolds(created.ID(), right.Holds)", ""}},
+		edits: []edit{replace("batch.AddHolds(created.ID(), right.Holds)", "")},
 	},
 	{
 		name: "S2-merge-adds-holds", guard: inSimulation("TestMergeAddsTheHoldsThatItsWatermarkPasses"), expected: lostHold,
-		edits: []edit{{"internal/replica/shard/merge.go", ", HoldChange: change", ""}},
+		edits: []edit{replace(", HoldChange: change", "")},
 	},
 	{
 		name: "S2-merge-drops-no-hold", guard: inSimulation("TestRebuiltShardDoesNotEndTheHoldOfItsNeighbour/left"), expected: lostHold,
-		edits: []edit{{"internal/replica/shard/merge.go", " || r.wouldMergeDropHold(left, span)", ""}},
+		edits: []edit{replace(" || r.wouldMergeDropHold(left, span)", "")},
 	},
 	{
 		name: "G3-safe-point-not-held", guard: inSimulation("TestHoldsKeepNoVersionOfTheSafePoint"), expected: `a hold has kept a version`,
-		edits: []edit{{"internal/storage/mvcc/held_index.go", " && !isNeverHeld(key)", ""}},
+		edits: []edit{replace(" && !isNeverHeld(key)", "")},
 	},
 	{
 		name: "S5-snapshot-carries-holds", guard: holdReshapeGuard, expected: lostHold,
-		edits: []edit{{"internal/replica/store/snapshot_send.go", "Holds: export.Shard.Holds.Encode(), ", ""}},
+		edits: []edit{replace("Holds: export.Shard.Holds.Encode(), ", "")},
 	},
 }

@@ -4,10 +4,10 @@ package main
 var membershipSafeguards = []safeguard{
 	{
 		name: "S3-displaced-node-returns", guard: inSimulation("TestMajorityReturnsAfterBootingWithoutItsVolumes"), expected: `gave up ID \d+ for \d+, although its disk was intact`,
-		edits: []edit{{"internal/cluster/catalog/nodes.go", "previous.Retired, previous.Displaced = true, true", "previous.Retired = true"}},
+		edits: []edit{replace("previous.Retired, previous.Displaced = true, true", "previous.Retired = true")},
 	},
 	{
 		name: "S3-needed-node-is-not-lost", guard: inSimulation("TestNodeThatAShardNeedsIsNotDeclaredLost"), expected: `does not contain .*no majority of shard 1`,
-		edits: []edit{{"internal/cluster/controller/waits.go", "case neededBy[id] != 0:", "case false:"}},
+		edits: []edit{replace("case neededBy[id] != 0:", "case false:")},
 	},
 }

@@ -1,103 +1,97 @@
 package main
 
-const (
-	confirmationsFile = "internal/replica/store/confirmations.go"
-	checkpointFile    = "internal/replica/store/checkpoint.go"
-	deliveryFile      = "internal/replica/store/delivery.go"
-)
-
 // proofSafeguards keep the boot record (R1), the checkpoint (R4) and a node's answers (R2) correct.
 var proofSafeguards = []safeguard{
 	{
 		name: "R1-log-sequence", guard: inSimulation("TestRollbackOfOneDirectoryLosesNoWrite/log"), expected: wrongRead,
-		edits: []edit{{confirmationsFile, "uint64(s.startSequence) >= witness.Sequence && ", ""}},
+		edits: []edit{replace("uint64(s.startSequence) >= witness.Sequence && ", "")},
 	},
 	{
 		name: "R1-every-sync", guard: inSimulation("TestRolledBackDiskWaitsForItsWitness/volume_snapshot_in_the_same_boot"), expected: wrongRead,
-		edits: []edit{{confirmationsFile, "return s.config.BootMemory.SaveWitness(witness)", "return nil"}},
+		edits: []edit{replace("return s.config.BootMemory.SaveWitness(witness)", "return nil")},
 	},
 	{
 		name: "R1-last-run", guard: inSimulation("TestDiskThatWasRolledBackOnAnotherMachineIsUnconfirmed"), expected: wrongRead,
-		edits: []edit{{confirmationsFile, "{witness.BootId, record.BootId}", "{uint64(runs.GetBoot())}"}},
+		edits: []edit{replace("{witness.BootId, record.BootId}", "{uint64(runs.GetBoot())}")},
 	},
 	{
 		name: "R1-interrupted-start", guard: test{"internal/replica/store", "TestConfirmationsSurviveACrashAfterTheFirstSyncOfARun"}, expected: `voided the proof`,
-		edits: []edit{{confirmationsFile, "{witness.BootId, record.BootId}", "{witness.BootId}"}},
+		edits: []edit{replace("{witness.BootId, record.BootId}", "{witness.BootId}")},
 	},
 	{
 		name: "R1-destroyed-replica", guard: inSimulation("TestOlderEngineDoesNotReviveADestroyedReplica"), expected: `both led shard|exact-reads violated`,
-		edits: []edit{{"internal/replica/store/tombstones.go", "t.sum < recordedSum", "false"}},
+		edits: []edit{replace("t.sum < recordedSum", "false")},
 	},
 	{
 		name: "R1-record-before-log-removal", guard: test{"internal/replica/store", "TestDestroyedReplicaKeepsItsLogUntilTheTombstoneIsRecorded"}, expected: `whether the log exists`,
-		edits: []edit{{"internal/replica/store/lifecycle.go", "s.tombstones.recordDestroyed(raftlog.GroupID{Shard: slot.id, Replica: id}, minReplica)", "s.config.Log.RemoveGroup(raftlog.GroupID{Shard: slot.id, Replica: id})"}},
+		edits: []edit{replace("s.tombstones.recordDestroyed(raftlog.GroupID{Shard: slot.id, Replica: id}, minReplica)", "s.config.Log.RemoveGroup(raftlog.GroupID{Shard: slot.id, Replica: id})")},
 	},
 	{
 		name: "R1-record-before-acknowledgement", guard: test{"internal/replica/store", "TestSyncIsAcknowledgedOnlyAfterTheBootRecord"}, expected: `lacks an acknowledged sync`,
-		edits: []edit{{"internal/replica/store/host.go", "s.syncer.getAcknowledgedSequence()", "s.config.Log.SyncedSequence()"}},
+		edits: []edit{replace("s.syncer.getAcknowledgedSequence()", "s.config.Log.SyncedSequence()")},
 	},
 	{
 		name: "R1-durable-floor", guard: test{"internal/replica/store", "TestConfirmationOutlastsTheProcessWithItsFloor"}, expected: `the restart lost the floor`,
-		edits: []edit{{confirmationsFile, "w.store.peers.RaiseFloor(floor)", ""}},
+		edits: []edit{replace("w.store.peers.RaiseFloor(floor)", "")},
 	},
 	{
 		name: "R1-atomic-record", guard: test{"internal/storage/bootmemory", "TestInterruptedSaveKeepsThePreviousRecord"}, expected: `is corrupt`,
-		edits: []edit{{"internal/storage/bootmemory/bootmemory.go", ` + ".tmp"`, ""}},
+		edits: []edit{replace(` + ".tmp"`, "")},
 	},
 	{
 		name: "R2-no-earlier-run", guard: test{"internal/replica/store", "TestQueuedMessageOfAnEarlierRunIsDropped"}, expected: `the message was delivered`,
-		edits: []edit{{deliveryFile, "received.boot != w.conditions.Peers.GetPeer(received.node).Boot", "false"}},
+		edits: []edit{replace("received.boot != w.conditions.Peers.GetPeer(received.node).Boot", "false")},
 	},
 	{
 		name: "R2-log-without-state", guard: test{"internal/replica/store", "TestNodeAnswersForAnAbsentReplicaOnlyWithoutALog"}, expected: `omits a log`,
-		edits: []edit{{deliveryFile, "if isQuery && ", "if isQuery || false && "}},
+		edits: []edit{replace("if isQuery && ", "if isQuery || false && ")},
 	},
 	{
 		name: "R2-destroyed-answer", guard: test{"internal/replica/store", "TestNodeAnswersForAnAbsentReplicaOnlyWithoutALog"}, expected: `omits the destruction`,
-		edits: []edit{{deliveryFile, "message, true)", "message, false)"}},
+		edits: []edit{replace("message, true)", "message, false)")},
 	},
 	{
 		name: "R2-forgotten-acknowledgement", guard: test{"internal/replica/store", "TestCommitIndexBeyondTheLogStopsTheStore"}, expected: `the store kept running`,
-		edits: []edit{{deliveryFile, "message.Raft.GetCommit() > lastIndex", "false"}},
+		edits: []edit{replace("message.Raft.GetCommit() > lastIndex", "false")},
 	},
 	{
 		name: "R4-exempts-silent-peer", guard: inSimulation("TestRebootedNodeServesWhileAZoneHasBeenDown"), expected: `expected success: .* put `,
-		edits: []edit{{"internal/replica/store/host.go", "s.checkpointer.inherited.Load()", "nil"}},
+		edits: []edit{replace("s.checkpointer.inherited.Load()", "nil")},
 	},
 	{
 		name: "R4-exclusion-before-sync", guard: test{"internal/replica/store", "TestCheckpointNamesASyncThatFollowsTheExclusion"}, expected: `the exclusion is not in the log`,
-		edits: []edit{{checkpointFile, "s.peers.ExcludeSilentPeers()", "s.peers.Snapshot().ListLivePeers()"}},
+		edits: []edit{replace("s.peers.ExcludeSilentPeers()", "s.peers.Snapshot().ListLivePeers()")},
 	},
 	{
 		name: "R4-cycle-before-sync", guard: test{"internal/replica/store", "TestCheckpointWaitsForTheCycleInProgress"}, expected: `preceded the end of the cycle`,
-		edits: []edit{{checkpointFile, "w.post(input{action: reached.Set})", "_ = w; reached.Set()"}},
+		edits: []edit{replace("w.post(input{action: reached.Set})", "_ = w; reached.Set()")},
 	},
 	{
 		name: "R4-commit-before-readmission", guard: test{"internal/replica/store", "TestPeerIsReadmittedOnlyAfterTheCatalogCommits"}, expected: `readmitted before the commit`,
-		edits: []edit{{checkpointFile, "c.committed = nil", "c.committed = nil; s.peers.AllowPeers(next)"}},
+		edits: []edit{replace("c.committed = nil", "c.committed = nil; s.peers.AllowPeers(next)")},
 	},
 	{
 		name: "R4-durable-exclusion", guard: test{"internal/replica/store", "TestPeerIsReadmittedOnlyAfterTheCatalogCommits"}, expected: `a restart readmitted the peer`,
-		edits: []edit{{"internal/replica/lease/table.go", " allowList: record.AllowList,", ""}},
+		edits: []edit{replace(" allowList: record.AllowList,", "")},
 	},
 	{
 		name: "R4-commit-before-inheritance", guard: test{"internal/replica/store", "TestCheckpointIsInheritedOnlyUnderThePresentRun"}, expected: `inherited before the commit`,
-		edits: []edit{{checkpointFile, "c.compareAndSwap(stored, next); err != nil", "c.compareAndSwap(stored, next); err != nil && !isInherited"}},
+		edits: []edit{replace("c.compareAndSwap(stored, next); err != nil", "c.compareAndSwap(stored, next); err != nil && !isInherited")},
 	},
 	{
 		name: "R4-stored-runs", guard: test{"internal/replica/store", "TestCheckpointIsInheritedOnlyUnderThePresentRun"}, expected: `names the peer's new run`,
-		edits: []edit{{checkpointFile, "slices.Concat(stored.Peers, ", "slices.Concat("}},
+		edits: []edit{replace("slices.Concat(stored.Peers, ", "slices.Concat(")},
 	},
 	{
 		name: "R4-disk-includes-sync", guard: test{"internal/replica/store", "TestDiskWithoutTheCheckpointsSyncStopsTheStore"}, expected: `the store accepted the checkpoint`,
-		edits: []edit{{checkpointFile, "!runs.Includes(witness)", "false"}},
+		edits: []edit{replace("!runs.Includes(witness)", "false")},
 	},
 	{
 		name: "R4-delayed-update", guard: test{"internal/cluster/catalog", "TestCheckpointIsReplacedOnlyByALaterSyncOfTheSameDisk"}, expected: `a delayed request replaced`,
-		edits: []edit{{"internal/cluster/catalog/checkpoints.go", "> request.ExpectedSequence", "> 0"}},
+		edits: []edit{replace("> request.ExpectedSequence", "> 0")},
 	},
 	{
 		name: "R4-rolled-back-update", guard: test{"internal/cluster/catalog", "TestCheckpointIsReplacedOnlyByALaterSyncOfTheSameDisk"}, expected: `a rolled-back disk replaced`,
-		edits: []edit{{"internal/cluster/catalog/checkpoints.go", "RunHistory(request.Runs)", "RunHistory(nil)"}},
+		edits: []edit{replace("RunHistory(request.Runs)", "RunHistory(nil)")},
 	},
 }

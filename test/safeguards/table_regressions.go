@@ -5,32 +5,32 @@ var regressionSafeguards = []safeguard{
 	{
 		name: "fix-overlapping-merges", guard: inSimulation("TestOverlappingMergesLeaveNoShardSealed"), expected: `the cluster settles: .* is merging`,
 		edits: []edit{
-			{"internal/replica/shard/merge.go", "case merge != nil:", "case false:"},
-			{"internal/replica/shard/merge.go", "if !isPermitted ||", "if r.state.Merge != nil || !isPermitted ||"},
+			replace("case merge != nil:", "case false:"),
+			replace("if !isPermitted ||", "if r.state.Merge != nil || !isPermitted ||"),
 		},
 	},
 	{
 		name: "fix-busy-merge", guard: inSimulation("TestMergeCompletesWhileTheRightShardIsBusy"), expected: `the merge did not complete under load`,
-		edits: []edit{{holdsFile, "return p.command.Watermark != 0", "return true"}},
+		edits: []edit{replace("return p.command.Watermark != 0", "return true")},
 	},
 	{
 		name: "fix-stalled-reader", guard: test{"internal/rpc/batchconn", "TestStalledReaderLosesItsMemoryToAWaiter"}, expected: `some memory is still held`,
-		edits: []edit{{"internal/rpc/batchconn/server.go", "defer state.releaseMemory()", ""}},
+		edits: []edit{replace("defer state.releaseMemory()", "")},
 	},
 	{
 		name: "fix-connection-limit", guard: test{"internal/rpc/connlimit", "TestSilentConnectionsDisplaceOnlyEachOther"}, expected: `Not equal`,
-		edits: []edit{{"internal/rpc/connlimit/limiter.go", "&l.classes[Unauthenticated]; state.OpenCount == state.Limit", "&l.classes[Unauthenticated]; false"}},
+		edits: []edit{replace("&l.classes[Unauthenticated]; state.OpenCount == state.Limit", "&l.classes[Unauthenticated]; false")},
 	},
 	{
 		name: "fix-lost-release", guard: inSimulation("TestLostReleaseDoesNotLeaveAShardWithoutALeader"), expected: `no successor takes a put`,
 		edits: []edit{
-			{"internal/replica/consensus/election.go", "m.binding.ledTerm != 0 && m.binding.ledTerm >= e.leaderTerm", "false"},
-			{"internal/replica/consensus/election.go", "m.now() >= e.nextInquiryAt && m.binding.isBound()", "false"},
+			replace("m.binding.ledTerm != 0 && m.binding.ledTerm >= e.leaderTerm", "false"),
+			replace("m.now() >= e.nextInquiryAt && m.binding.isBound()", "false"),
 		},
 	},
 	{
 		name: "fix-unverified-demand", guard: inSimulation("TestUnverifiedClockLeavesNoCeilingDemand"), expected: wrongTimestamp,
-		edits: []edit{{"internal/replica/shard/ceiling.go", "!isBlocked || s.state.Shard.HasQuorum(s.member.AgreesWithClock)", "true"}, demandFilter, skipClusterClockCheck},
+		edits: []edit{replace("!isBlocked || s.state.Shard.HasQuorum(s.member.AgreesWithClock)", "true"), demandFilter, skipClusterClockCheck},
 	},
 	{
 		name: "fix-demand-from-clock", guard: inSimulation("TestSuccessiveClockStepsLeaveNoDemand"), expected: `has recorded a ceiling (59m|1h)\S+ ahead of true time`,
@@ -38,38 +38,38 @@ var regressionSafeguards = []safeguard{
 	},
 	{
 		name: "fix-rollback-run-history", guard: inSimulation("TestRollbackIsDetectedAfterAnIsolatedRun"), expected: `the cluster settles: .* under an intact ID`,
-		edits: []edit{{"internal/replica/lease/runs.go", "return run.BootId == witness.BootId", "return run != h[len(h)-1] || run.BootId == witness.BootId"}},
+		edits: []edit{replace("return run.BootId == witness.BootId", "return run != h[len(h)-1] || run.BootId == witness.BootId")},
 	},
 	{
 		name: "fix-unsynced-term", guard: inScript("unsynced_term"), expected: `n1 leads term`,
-		edits: []edit{{"internal/replica/consensus/cycle.go", "voteRequests = append(voteRequests, message)", "m.sendRaft(message)"}},
+		edits: []edit{replace("voteRequests = append(voteRequests, message)", "m.sendRaft(message)")},
 	},
 	{
 		name: "fix-bound-pre-candidate", guard: test{"internal/replica/consensus", "TestPreCandidateDoesNotBind"}, expected: `confirmed a binding and then campaigned`,
-		edits: []edit{{"internal/replica/consensus/promise.go", "status.RaftState != raft.StateFollower", "status.RaftState == raft.StateLeader"}},
+		edits: []edit{replace("status.RaftState != raft.StateFollower", "status.RaftState == raft.StateLeader")},
 	},
 	{
 		name: "fix-epoch-without-heartbeats", guard: test{"internal/replica/lease", "TestFramesWithoutHeartbeatsExtendAnEpochForALimitedTime"}, expected: `expected: false\s+actual  : true`,
-		edits: []edit{{"internal/replica/lease/timeout.go", " || now.Monotonic-peer.HeartbeatAt >= 3*Period", ""}},
+		edits: []edit{replace(" || now.Monotonic-peer.HeartbeatAt >= 3*Period", "")},
 	},
 	{
 		name: "fix-read-below-old-write", guard: inSimulation("TestCurrentReadDoesNotMoveBelowAnOldPendingWrite"), expected: wrongTimestamp,
-		edits: []edit{{"internal/replica/shard/read.go", "written >= r.readClock().Add(-maxReadRewind)", "true"}},
+		edits: []edit{replace("written >= r.readClock().Add(-maxReadRewind)", "true")},
 	},
 	{
 		name: "fix-recovered-disk", guard: inSimulation("TestStaggeredStallOfAllDisksCostsNoElection"), expected: `Should be zero, but was`,
-		edits: []edit{{"internal/replica/store/log.go", " || now.Monotonic < time.Duration(s.slowUntil.Load())", ""}},
+		edits: []edit{replace(" || now.Monotonic < time.Duration(s.slowUntil.Load())", "")},
 	},
 	{
 		name: "fix-own-pause", guard: inSimulation("TestPauseOfAllNodesCostsNoElection"), expected: `Should be zero, but was`,
-		edits: []edit{{"internal/replica/store/tick.go", "t.pause.recordTick(now.Monotonic, interval)", "true"}},
+		edits: []edit{replace("t.pause.recordTick(now.Monotonic, interval)", "true")},
 	},
 	{
 		name: "fix-slow-sync-election", guard: inSimulation("TestElectionsAllowForSlowSyncs"), expected: `is not less than or equal to "180"`,
-		edits: []edit{{"internal/replica/consensus/election.go", " + 4*conditions.SyncLatency", ""}},
+		edits: []edit{replace(" + 4*conditions.SyncLatency", "")},
 	},
 	{
 		name: "fix-handoff-election", guard: inSimulation("TestHandoffCostsOneElection"), expected: `expected: 0xc\s+actual  : `,
-		edits: []edit{{"internal/replica/consensus/promise.go", "if release.HasSuccessor {", "if false {"}},
+		edits: []edit{replace("if release.HasSuccessor {", "if false {")},
 	},
 }

@@ -1,11 +1,5 @@
 package main
 
-const (
-	recoveryFile       = "internal/replica/consensus/recovery.go"
-	recoveryAnswerFile = "internal/replica/consensus/recovery_answer.go"
-	recoveryBoundFile  = "internal/replica/consensus/recovery_bound.go"
-)
-
 // These match the output of a protocol script.
 const (
 	lostEntry = `invariant violated: n\d lacks committed entry`
@@ -23,112 +17,112 @@ var restartSafeguards = []safeguard{
 	},
 	{
 		name: "R1-no-acknowledgement", guard: inSimulation("TestDeposedLeaderDoesNotCountACopiedDisk"), expected: `(durability|exact-reads) violated`,
-		edits: []edit{{"internal/replica/consensus/member.go", "case !m.activate() ||", "case !m.activate() && m.host.Conditions().WaitsForLeases ||"}},
+		edits: []edit{replace("case !m.activate() ||", "case !m.activate() && m.host.Conditions().WaitsForLeases ||")},
 	},
 	{
 		name: "R2-sole-voter", guard: inScript("sole_voter"), expected: lostEntry,
-		edits: []edit{{recoveryBoundFile, "!host.IsUnreplicated()", "false"}},
+		edits: []edit{replace("!host.IsUnreplicated()", "false")},
 	},
 	{
 		name: "R2-entry-bound", guard: inScript("rolled_back_voter"), expected: lostEntry,
-		edits: []edit{{"internal/replica/consensus/election.go", "m.recovery.isCoveredBy(last)", "true"}},
+		edits: []edit{replace("m.recovery.isCoveredBy(last)", "true")},
 	},
 	{
 		name: "R2-term", guard: inScript("double_vote"), expected: `invariant violated: n1 and n3 both led term`,
-		edits: []edit{{recoveryFile, "max(hardState.Term, term), uint64(m.id)", "max(hardState.Term, term), 0"}},
+		edits: []edit{replace("max(hardState.Term, term), uint64(m.id)", "max(hardState.Term, term), 0")},
 	},
 	{
 		name: "R2-floor", guard: inScript("forgotten_ceiling"), expected: `invariant violated: the floor of n3 is not above`,
-		edits: []edit{{recoveryAnswerFile, "uint64(host.Conditions().Peers.MaxGranted)", "0"}},
+		edits: []edit{replace("uint64(host.Conditions().Peers.MaxGranted)", "0")},
 	},
 	{
 		name: "R2-query-after-restart", guard: inScript("answers_straddle_restart"), expected: lostEntry,
-		edits: []edit{{recoveryBoundFile, "peers.GetPeer(member.Node()).AdmittedAt, ", ""}},
+		edits: []edit{replace("peers.GetPeer(member.Node()).AdmittedAt, ", "")},
 	},
 	{
 		name: "R2-own-query", guard: inScript("answer_to_earlier_run"), expected: earlyActivation,
 		edits: []edit{
-			{recoveryFile, "if lease.BootID(answer.Query.GetBootId())", "if false && lease.BootID(answer.Query.GetBootId())"},
+			replace("if lease.BootID(answer.Query.GetBootId())", "if false && lease.BootID(answer.Query.GetBootId())"),
 		},
 	},
 	{
 		name: "R2-newest-descriptor", guard: inScript("forgotten_replacement"), expected: lostEntry,
-		edits: []edit{{recoveryBoundFile, "append(slices.Clip(s), own).listRequired", "answerSet{own}.listRequired"}},
+		edits: []edit{replace("append(slices.Clip(s), own).listRequired", "answerSet{own}.listRequired")},
 	},
 	{
 		name: "R2-pending-promotion", guard: inScript("pending_promotion"), expected: earlyActivation,
-		edits: []edit{{recoveryBoundFile, " || hasPendingPromotion)", ")"}},
+		edits: []edit{replace(" || hasPendingPromotion)", ")")},
 	},
 	{
 		name: "R2-learner-reports-commit", guard: inScript("pending_promotion"), expected: needlessWait,
-		edits: []edit{{recoveryAnswerFile, "!m.state.Shard.FindByID(m.id).IsVoter()", "false"}},
+		edits: []edit{replace("!m.state.Shard.FindByID(m.id).IsVoter()", "false")},
 	},
 	{
 		name: "R2-departing-member", guard: inScript("replacement"), expected: earlyActivation,
-		edits: []edit{{recoveryBoundFile, "member.Role != wire.Role_ROLE_LEARNER", "member.IsVoter()"}},
+		edits: []edit{replace("member.Role != wire.Role_ROLE_LEARNER", "member.IsVoter()")},
 	},
 	{
 		name: "R2-destroyed-voter", guard: inScript("destroyed_member"), expected: earlyActivation,
-		edits: []edit{{recoveryBoundFile, " || (answer.IsDestroyed && member.IsVoter())", ""}},
+		edits: []edit{replace(" || (answer.IsDestroyed && member.IsVoter())", "")},
 	},
 	{
 		name: "R2-falling-bound", guard: inScript("falling_bound"), expected: `entry-bound=6/13`,
-		edits: []edit{{recoveryFile, "if !r.isCoveredBy(bound.LastEntry) {", "if !r.isBounded() {"}},
+		edits: []edit{replace("if !r.isCoveredBy(bound.LastEntry) {", "if !r.isBounded() {")},
 	},
 	{
 		name: "R2-learner-majority", guard: inScript("learner"), expected: earlyActivation,
-		edits: []edit{{recoveryBoundFile, "answer != nil && answer.IsConfirmed && answer.Term == leader.Term", "answer == nil || true"}},
+		edits: []edit{replace("answer != nil && answer.IsConfirmed && answer.Term == leader.Term", "answer == nil || true")},
 	},
 	{
 		name: "R2-learner-promotion", guard: inScript("learner"), expected: earlyActivation,
-		edits: []edit{{recoveryBoundFile, " && !leader.HasPendingPromotion", ""}},
+		edits: []edit{replace(" && !leader.HasPendingPromotion", "")},
 	},
 	{
 		name: "R2-lost-node", guard: inScript("lost_node"), expected: needlessWait,
-		edits: []edit{{recoveryBoundFile, "host.IsNodeLost(member.Node())", "false"}},
+		edits: []edit{replace("host.IsNodeLost(member.Node())", "false")},
 	},
 	{
 		name: "R3-applied-entry", guard: inScript("rolled_back_voter"), expected: lostEntry,
-		edits: []edit{{recoveryFile, "!r.isCoveredBy(&wire.EntryID{Index: m.state.AppliedIndex, Term: m.state.AppliedTerm})", "!r.isBounded()"}},
+		edits: []edit{replace("!r.isCoveredBy(&wire.EntryID{Index: m.state.AppliedIndex, Term: m.state.AppliedTerm})", "!r.isBounded()")},
 	},
 	{
 		name: "R3-frozen-shard", guard: inScript("frozen_shard"), expected: `unconfirmed entry-bound`,
-		edits: []edit{{recoveryFile, "!m.state.Merge.IsFrozen()", "true"}},
+		edits: []edit{replace("!m.state.Merge.IsFrozen()", "true")},
 	},
 	{
 		name: "R3-follower-read", guard: inSimulation("TestUnconfirmedCopyAnswersNoFollowerRead"), expected: `the unconfirmed copy answered`,
-		edits: []edit{{"internal/replica/shard/submit.go", " && r.Member.IsConfirmed()", ""}},
+		edits: []edit{replace(" && r.Member.IsConfirmed()", "")},
 	},
 	{
 		name: "R4-no-message", guard: inScript("checkpoint_excludes_messages"), expected: `n1: leader term=6 last=6/13 applied=13`,
-		edits: []edit{{"internal/replica/consensus/peers.go", "return p.host.Conditions().Peers.IsExcluded(node)", "return false"}},
+		edits: []edit{replace("return p.host.Conditions().Peers.IsExcluded(node)", "return false")},
 	},
 	{
 		name: "R4-same-runs", guard: inScript("checkpoint_restarted_peer"), expected: earlyActivation,
-		edits: []edit{{recoveryBoundFile, "case lease.BootID(", "case false && lease.BootID("}},
+		edits: []edit{replace("case lease.BootID(", "case false && lease.BootID(")},
 	},
 	{
 		name: "R4-one-silent-peer", guard: inScript("checkpoint_two_silent_peers"), expected: `unconfirmed awaits=n4`,
-		edits: []edit{{recoveryBoundFile, "if len(unlisted) > 1 {", "if len(unlisted) > 1 { return unlisted[0] }\n	if false {"}},
+		edits: []edit{replace("if len(unlisted) > 1 {", "if len(unlisted) > 1 { return unlisted[0] }\n	if false {")},
 	},
 	{
 		name: "R4-no-destroyed-member", guard: inScript("checkpoint_destroyed_member"), expected: earlyActivation,
-		edits: []edit{{recoveryBoundFile, "{ return answer.IsDestroyed }", "{ return false }"}},
+		edits: []edit{replace("{ return answer.IsDestroyed }", "{ return false }")},
 	},
 	{
 		name: "R4-confirmed-spans", guard: inScript("checkpoint_unconfirmed_span"), expected: earlyActivation,
-		edits: []edit{{recoveryBoundFile, " || !c.Spans.Covers(shard.Span())", ""}},
+		edits: []edit{replace(" || !c.Spans.Covers(shard.Span())", "")},
 	},
 	{
 		name: "R4-not-for-catalog", guard: inScript("checkpoint_catalog"), expected: earlyActivation,
-		edits: []edit{{recoveryBoundFile, " || shard.ID() == keyspace.CatalogShard", ""}},
+		edits: []edit{replace(" || shard.ID() == keyspace.CatalogShard", "")},
 	},
 	{
 		name: "R5-durable-witness", guard: inScript("witnessed_run"), expected: earlyActivation,
-		edits: []edit{{recoveryAnswerFile, "!host.Conditions().Peers.GetPeer(from).IsWitnessDurable", "false"}},
+		edits: []edit{replace("!host.Conditions().Peers.GetPeer(from).IsWitnessDurable", "false")},
 	},
 	{
 		name: "R5-recorded-run", guard: inScript("recorded_run"), expected: lostEntry,
-		edits: []edit{{"internal/replica/consensus/member_runs.go", "return !history.Includes(recorded)", "return false"}},
+		edits: []edit{replace("return !history.Includes(recorded)", "return false")},
 	},
 }

@@ -4,169 +4,169 @@ package main
 var ruleSafeguards = []safeguard{
 	{
 		name: "T3-read-raises-high-water", guard: inSimulation("TestWriteIsStampedAboveAnEarlierRead/same_leader"), expected: wrongRead,
-		edits: []edit{{"internal/replica/shard/read.go", "if !l.stamper.acquire(call, given, timestamp) {",
-			"defer func(previous hlc.Timestamp) { l.HighWater = previous }(l.HighWater)\nif !l.stamper.acquire(call, given, timestamp) {"}},
+		edits: []edit{replace("if !l.stamper.acquire(call, given, timestamp) {",
+			"defer func(previous hlc.Timestamp) { l.HighWater = previous }(l.HighWater)\nif !l.stamper.acquire(call, given, timestamp) {")},
 	},
 	{
 		name: "T5-release-carries-high-water", guard: inSimulation("TestWriteIsStampedAboveAnEarlierRead/handoff"), expected: wrongRead,
-		edits: []edit{{"internal/replica/consensus/leader.go", "b.raiseFloor(l.HighWater)", ""}},
+		edits: []edit{replace("b.raiseFloor(l.HighWater)", "")},
 	},
 	{
 		name: "T5-no-read-after-release", guard: inSimulation("TestLeaderServesNothingAfterItsRelease"), expected: staleLease,
-		edits: []edit{{"internal/replica/shard/read.go", "if !l.isServing() ||", "if l.Phase < 2 ||"}},
+		edits: []edit{replace("if !l.isServing() ||", "if l.Phase < 2 ||")},
 	},
 	{
 		name: "T7-future-timestamp", guard: inSimulation("TestFutureReadDoesNotRaiseLaterTimestamps"), expected: wrongTimestamp,
-		edits: []edit{{"internal/replica/shard/ceiling.go", "if timestamp <= s.leader.HighWater {", "if true {"}},
+		edits: []edit{replace("if timestamp <= s.leader.HighWater {", "if true {")},
 	},
 	{
 		name: "T8-quorum-by-default", guard: inSimulation("TestLeaderWithAFrozenClockServesNoStaleReadByDefault"), expected: staleLease,
-		edits: []edit{{"internal/replica/shard/submit.go", " && (request.At != 0 || request.AllowLease)", ""}},
+		edits: []edit{replace(" && (request.At != 0 || request.AllowLease)", "")},
 	},
 	{
 		name: "T8-lease", guard: inSimulation("TestIsolatedLeaderServesNoCurrentReadAfterItsLease"), expected: staleLease,
-		edits: []edit{{"internal/replica/consensus/quorum_grant.go", "l.member.now() < l.getQuorumGrant().leaseUntil", "true"}},
+		edits: []edit{replace("l.member.now() < l.getQuorumGrant().leaseUntil", "true")},
 	},
 	{
 		name: "T9-fresh-timestamp", guard: inSimulation("TestFreshScanIncludesAWriteOnAFasterShard"), expected: `current-reads violated.*a current scan`,
-		edits: []edit{{"internal/kvclient/router/visit.go", "fresh = max(fresh, hlc.Timestamp(response.Timestamp))",
-			"if timestamp := hlc.Timestamp(response.Timestamp); fresh == after || timestamp < fresh { fresh = timestamp }"}},
+		edits: []edit{replace("fresh = max(fresh, hlc.Timestamp(response.Timestamp))",
+			"if timestamp := hlc.Timestamp(response.Timestamp); fresh == after || timestamp < fresh { fresh = timestamp }")},
 	},
 	{
 		name: "T10-follower-stamp", guard: inSimulation("TestLaggingFollowerAnswersNoReadAboveItsStamp"), expected: wrongRead,
-		edits: []edit{{"internal/replica/shard/read.go", "at <= r.state.Stamp && ", "(at <= r.state.Stamp || !isChecksum) && "}},
+		edits: []edit{replace("at <= r.state.Stamp && ", "(at <= r.state.Stamp || !isChecksum) && ")},
 	},
 	{
 		name: "T12-pending-condition", guard: inSimulation("TestConditionIncludesPendingWrites"), expected: `a condition was judged wrongly`,
-		edits: []edit{{"internal/replica/shard/evaluator.go", "(tenant, key) {\n\t\tswitch write.mutation.Kind", "(tenant, nil) {\nswitch write.mutation.Kind"}},
+		edits: []edit{replace("(tenant, key) {\n\t\tswitch write.mutation.Kind", "(tenant, nil) {\nswitch write.mutation.Kind")},
 	},
 	{
 		name: "B1-durable-grant", guard: test{"internal/replica/lease", "TestDiskStallStopsTheCeilingButNotTheLease"}, expected: `is not less than or equal to`,
-		edits: []edit{{"internal/replica/lease/heartbeat.go", "min(peer.requested, t.maxGranted)", "peer.requested"}},
+		edits: []edit{replace("min(peer.requested, t.maxGranted)", "peer.requested")},
 	},
 	{
 		name: "B3-no-vote-while-bound", guard: inSimulation("TestBoundFollowerDoesNotVote"), expected: staleLease,
-		edits: []edit{{"internal/replica/consensus/member.go", "case raftpb.MsgPreVote, raftpb.MsgVote:", "case raftpb.MsgPreVote, raftpb.MsgVote:\nreturn true"}},
+		edits: []edit{replace("case raftpb.MsgPreVote, raftpb.MsgVote:", "case raftpb.MsgPreVote, raftpb.MsgVote:\nreturn true")},
 	},
 	{
 		name: "B4-no-vote-after-restart", guard: inSimulation("TestRestartedFollowerDoesNotVoteDuringItsFormerLease"), expected: staleLease,
-		edits: []edit{{"internal/replica/consensus/member.go", "m.host.Conditions().WaitsForLeases", "false"}},
+		edits: []edit{replace("m.host.Conditions().WaitsForLeases", "false")},
 	},
 	{
 		name: "B5-vote-carries-floor", guard: inSimulation("TestWriteIsStampedAboveAReadThatOnlyAVoterGranted"), expected: wrongRead,
-		edits: []edit{{"internal/replica/consensus/election.go", ", Floor: uint64(m.binding.getVoteFloor())", ""}},
+		edits: []edit{replace(", Floor: uint64(m.binding.getVoteFloor())", "")},
 	},
 	{
 		name: "B5-floor-after-restart", guard: inSimulation("TestWriteIsStampedAboveAnEarlierRead/restart"), expected: wrongRead,
-		edits: []edit{{"internal/replica/lease/table.go", "endedFloor: maxGranted, ", ""}},
+		edits: []edit{replace("endedFloor: maxGranted, ", "")},
 	},
 	{
 		name: "S1-split-carries-high-water", guard: inSimulation("TestWriteIsStampedAboveAnEarlierRead/split"), expected: wrongRead,
-		edits: []edit{{"internal/replica/shard/apply_reshape.go", "right.State.Stamp, right.State.Watermark = d.state.Stamp,", "right.State.Watermark ="}},
+		edits: []edit{replace("right.State.Stamp, right.State.Watermark = d.state.Stamp,", "right.State.Watermark =")},
 	},
 	{
 		name: "S1-pause-during-split", guard: inSimulation("TestReadWaitsForAPendingSplit"), expected: wrongRead,
-		edits: []edit{{"internal/replica/shard/leader.go", "return p.command.Reshape != nil", "return false"}},
+		edits: []edit{replace("return p.command.Reshape != nil", "return false")},
 	},
 	{
 		name: "S1-split-before-snapshot", guard: inSimulation("TestRightHalfSurvivesSnapshotOverSplitAndDiskLoss"), expected: lostRightHalf,
-		edits: []edit{{"internal/replica/store/snapshot_install.go", "slot.replica.FindUnappliedSplit(state)", "uint64(0)"}},
+		edits: []edit{replace("slot.replica.FindUnappliedSplit(state)", "uint64(0)")},
 	},
 	{
 		name: "S1-wait-for-right-half", guard: inSimulation("TestRightHalfSurvivesRemovalOfAReplicaThatHasOnlyLoggedTheSplit"), expected: lostRightHalf,
-		edits: []edit{{"internal/replica/shard/skipped_split.go", "d.getSplitOffEstablishment() != EstablishmentComplete", "false"}},
+		edits: []edit{replace("d.getSplitOffEstablishment() != EstablishmentComplete", "false")},
 	},
 	{
 		name: "S1-replay-before-removal", guard: inSimulation("TestRightHalfSurvivesRemovalOfAReplicaThatHasNotFlushedTheSplit/removed"), expected: lostRightHalf,
-		edits: []edit{{"internal/replica/shard/replica.go", " && !r.Member.HasUnappliedEntries()", ""}},
+		edits: []edit{replace(" && !r.Member.HasUnappliedEntries()", "")},
 	},
 	{
 		name: "S1-replay-before-merged-away", guard: inSimulation("TestRightHalfSurvivesRemovalOfAReplicaThatHasNotFlushedTheSplit/merged_away"), expected: lostRightHalf,
-		edits: []edit{{"internal/replica/store/lifecycle.go", " && !replica.Member.HasUnappliedEntries()", ""}},
+		edits: []edit{replace(" && !replica.Member.HasUnappliedEntries()", "")},
 	},
 	{
 		name: "S1-left-half-first", guard: inSimulation("TestChainedSplitsRecoverAfterADiskLoss"), expected: lostRightHalf,
-		edits: []edit{{"internal/replica/store/snapshot_order.go", "id == 0 ||", "true ||"}},
+		edits: []edit{replace("id == 0 ||", "true ||")},
 	},
 	{
 		name: "S1-handoff-for-split", guard: inSimulation("TestLeaderThatNeverHadTheRightHalfSplitsItsShard"), expected: `expected within .* the shard changes`,
-		edits: []edit{{"internal/replica/shard/skipped_split.go", "(awaitsSplit || awaitsMerge)", "(awaitsSplit && false || awaitsMerge)"}},
+		edits: []edit{replace("(awaitsSplit || awaitsMerge)", "(awaitsSplit && false || awaitsMerge)")},
 	},
 	{
 		name: "S1-split-carries-fences", guard: inSimulation("TestFenceSurvivesSplitAndMerge"), expected: `the fence is missing after the split`,
-		edits: []edit{{"internal/replica/shard/apply_reshape.go", ", Fences: d.listFences(created.Span())", ""}},
+		edits: []edit{replace(", Fences: d.listFences(created.Span())", "")},
 	},
 	{
 		name: "S1-split-carries-watermark", guard: inSimulation("TestWatermarkSurvivesSplitAndMerge"), expected: `the watermark fell in the split`,
-		edits: []edit{{"internal/replica/shard/apply_reshape.go", "= d.state.Stamp, d.state.Watermark", "= d.state.Stamp, 0"}},
+		edits: []edit{replace("= d.state.Stamp, d.state.Watermark", "= d.state.Stamp, 0")},
 	},
 	{
 		name: "S2-handoff-for-merge", guard: inSimulation("TestLeaderThatNeverHadTheRightHalfUnlocksItsShard"), expected: `still leads the left shard`,
-		edits: []edit{{"internal/replica/shard/skipped_split.go", "(awaitsSplit || awaitsMerge)", "(awaitsSplit || awaitsMerge && false)"}},
+		edits: []edit{replace("(awaitsSplit || awaitsMerge)", "(awaitsSplit || awaitsMerge && false)")},
 	},
 	{
 		name: "S2-merge-carries-high-water", guard: inSimulation("TestMergeKeepsTheReadPromiseOfTheFasterLeader"), expected: wrongRead,
-		edits: []edit{{"internal/replica/shard/merge.go", ", hlc.Timestamp(right.Stamp))", ")"}},
+		edits: []edit{replace(", hlc.Timestamp(right.Stamp))", ")")},
 	},
 	{
 		name: "S2-merge-carries-fences", guard: inSimulation("TestFenceSurvivesSplitAndMerge"), expected: `the fence is missing after the merge`,
-		edits: []edit{{"internal/replica/shard/apply_reshape.go", "d.putFence(fence)", ""}},
+		edits: []edit{replace("d.putFence(fence)", "")},
 	},
 	{
 		name: "S2-merge-carries-watermark", guard: inSimulation("TestWatermarkSurvivesSplitAndMerge"), expected: `the watermark fell in the merge`,
-		edits: []edit{{"internal/replica/shard/apply_reshape.go", "d.state.Watermark = max(d.state.Watermark, right.Watermark)", ""}},
+		edits: []edit{replace("d.state.Watermark = max(d.state.Watermark, right.Watermark)", "")},
 	},
 	{
 		name: "S2-one-sided-fence", guard: inSimulation("TestMergeRaisesAFenceThatOnlyOneShardHad"), expected: `the fence is below a write`,
-		edits: []edit{{"internal/replica/shard/apply_reshape.go", "Timestamp: d.state.Stamp}", "Timestamp: shared[0].Timestamp}"}},
+		edits: []edit{replace("Timestamp: d.state.Stamp}", "Timestamp: shared[0].Timestamp}")},
 	},
 	{
 		name: "S2-merge-respects-snapshots", guard: inSimulation("TestMergeRaisesNoWatermarkAboveASnapshot"), expected: `the snapshot is not readable`,
-		edits: []edit{{"internal/replica/shard/merge.go", "own == left.Watermark ||", "true ||"}},
+		edits: []edit{replace("own == left.Watermark ||", "true ||")},
 	},
 	{
 		name: "S2-merge-resets-cache", guard: inSimulation("TestLeaderCacheMissesNoWriteBetweenASplitAndAMerge"), expected: wrongRead,
-		edits: []edit{{"internal/replica/shard/apply_reshape.go", "r.host.Cache().newOwner()", "l.evaluator.cacheOwner"}},
+		edits: []edit{replace("r.host.Cache().newOwner()", "l.evaluator.cacheOwner")},
 	},
 	{
 		name: "S2-merge-carries-retries", guard: inSimulation("TestFirstAttemptAfterAMergeFindsItsRetry"), expected: `the request was applied twice`,
-		edits: []edit{{"internal/replica/shard/apply_reshape.go", "l.evaluator.retryHighWater = l.HighWater", ""}},
+		edits: []edit{replace("l.evaluator.retryHighWater = l.HighWater", "")},
 	},
 	{
 		name: "S2-seal-needs-every-replica", guard: inSimulation("TestMergeWaitsForEveryReplicaOfTheRightShard"), expected: wrongRead,
-		edits: []edit{skipAbsorbCheck, {"internal/replica/shard/merge.go", "case flushedCount == len(r.state.Shard.Replicas):", "case r.merge.isFlushed:"}},
+		edits: []edit{skipAbsorbCheck, replace("case flushedCount == len(r.state.Shard.Replicas):", "case r.merge.isFlushed:")},
 	},
 	{
 		name: "S2-sealed-replica-keeps-keys", guard: inSimulation("TestSealedReplicaKeepsItsKeysUntilItIsAbsorbed"), expected: wrongRead,
-		edits: []edit{skipAbsorbCheck, skipRemainder, {"internal/replica/store/lifecycle.go", "!s.claims.isAwaited(id) && ", ""}},
+		edits: []edit{skipAbsorbCheck, skipRemainder, replace("!s.claims.isAwaited(id) && ", "")},
 	},
 	{
 		name: "S2-reservation-keeps-keys", guard: inSimulation("TestSealedReplicaKeepsItsKeysDuringASnapshotOfTheLeftShard"), expected: lostWrite,
-		edits: []edit{skipAbsorbCheck, skipRemainder, {"internal/replica/store/claims.go", "left.isReserved || ", ""}},
+		edits: []edit{skipAbsorbCheck, skipRemainder, replace("left.isReserved || ", "")},
 	},
 	{
 		name: "S2-flush-before-seal", guard: inSimulation("TestRightShardIsFlushedBeforeItsSeal"), expected: lostWrite,
-		edits: []edit{skipAbsorbCheck, {"internal/replica/store/reshape.go", "s.check(s.config.Engine.FlushUrgently())", "true"}},
+		edits: []edit{skipAbsorbCheck, replace("s.check(s.config.Engine.FlushUrgently())", "true")},
 	},
 	{
 		name: "S2-state-only-snapshot", guard: inSimulation("TestSnapshotOfAFrozenReplicaKeepsLaterWrites"), expected: lostWrite,
-		edits: []edit{{"internal/replica/store/snapshot_install.go", "slot.replica.HasDataOf(state)", "false"}},
+		edits: []edit{replace("slot.replica.HasDataOf(state)", "false")},
 	},
 	{
 		name: "S2-frozen-follower", guard: inSimulation("TestFrozenFollowerAnswersNoRead"), expected: wrongRead,
-		edits: []edit{skipRemainder, {"internal/replica/shard/read.go", " && !r.view.IsFrozen", ""}},
+		edits: []edit{skipRemainder, replace(" && !r.view.IsFrozen", "")},
 	},
 	{
 		name: "S2-unclaimed-replica-stays", guard: inSimulation("TestSealedReplicaOutlastsItsClaim"), expected: `gave up ID .* although its disk was intact`,
-		edits: []edit{{"internal/replica/store/claims.go", "right == nil || ", "right != nil && "}},
+		edits: []edit{replace("right == nil || ", "right != nil && ")},
 	},
 	{
 		name: "S2-overlap-at-startup", guard: inSimulation("TestPowerLossRightAfterSnapshotOfAMergedShard"), expected: wrongRead,
-		edits: []edit{skipRemainder, {"internal/replica/store/lifecycle.go", " || len(s.claims.listOverlapping(descriptor.Span())) > 0", ""}},
+		edits: []edit{skipRemainder, replace(" || len(s.claims.listOverlapping(descriptor.Span())) > 0", "")},
 	},
 	{
 		name: "S2-seal-names-its-lock", guard: inSimulation("TestSealedShardIsAbsorbedOnlyOnce"), expected: wrongRead,
-		edits: []edit{skipAbsorbCheck, {"internal/replica/shard/merge.go", "merge.Partner.Generation != left.Generation", "false"}},
+		edits: []edit{skipAbsorbCheck, replace("merge.Partner.Generation != left.Generation", "false")},
 	},
 	{
 		name: "S2-absorb-needs-freeze", guard: inSimulation("TestOlderEngineDoesNotAbsorbAShardWhoseFreezeItLost"), expected: wrongRead,
@@ -174,56 +174,56 @@ var ruleSafeguards = []safeguard{
 	},
 	{
 		name: "S5-truncation-limit", guard: inSimulation("TestLogKeepsEntriesThatTheEngineHasNotFlushed"), expected: `the cluster settles: .* is not serving|unapplied entries .* due to compaction`,
-		edits: []edit{{"internal/replica/store/log_truncation.go", "limit := (*durableIndexes)[group.Shard]", "limit := ^uint64(0)"}},
+		edits: []edit{replace("limit := (*durableIndexes)[group.Shard]", "limit := ^uint64(0)")},
 	},
 	{
 		name: "N3-fence-on-reads", guard: inSimulation("TestReadWithStaleNameCacheReachesTheSuccessor"), expected: `cleanup violated: a get succeeded at timestamp`,
-		edits: []edit{{"internal/replica/shard/read.go", "fence != nil && fence.Timestamp <= uint64(read.Timestamp)", "false"}},
+		edits: []edit{replace("fence != nil && fence.Timestamp <= uint64(read.Timestamp)", "false")},
 	},
 	{
 		name: "N3-fence-before-duplicate", guard: inSimulation("TestRepeatedWriteByNameReachesTheSuccessor"), expected: `durability violated: a put by name`,
-		edits: []edit{{"internal/replica/shard/write.go", "fence != nil && request.ChecksFenceFirst", "false"}},
+		edits: []edit{replace("fence != nil && request.ChecksFenceFirst", "false")},
 	},
 	{
 		name: "N3-fence-before-watermark", guard: inSimulation("TestReadByNameIgnoresThePredecessorsWatermark"), expected: `cleanup violated.*snapshot`,
-		edits: []edit{{"internal/replica/shard/read.go", "!call.Request.Resolved", "!call.Request.Resolved && read.getOldestTimestamp() >= r.state.Watermark"}},
+		edits: []edit{replace("!call.Request.Resolved", "!call.Request.Resolved && read.getOldestTimestamp() >= r.state.Watermark")},
 	},
 	{
 		name: "N3-unresolved-attempt", guard: inSimulation("TestRetryAcrossARecreationIsNotAppliedTwice"), expected: `Not equal`,
-		edits: []edit{{"internal/kvclient/router/delivery.go", "return !d.request.ChecksFenceFirst", "return true"}},
+		edits: []edit{replace("return !d.request.ChecksFenceFirst", "return true")},
 	},
 	{
 		name: "N3-snapshot-holds-own-id", guard: test{"internal/cluster/catalog", "TestSnapshotHoldsOnlyTheRequestedTenant"}, expected: `Not equal`,
-		edits: []edit{{"internal/cluster/catalog/snapshots.go", "owner.GetId() != request.TenantId", "owner == nil"}},
+		edits: []edit{replace("owner.GetId() != request.TenantId", "owner == nil")},
 	},
 	{
 		name: "N4-purge-below-watermark", guard: inSimulation("TestDeletedTenantIsReadableUntilTheWatermarkPasses"), expected: wrongRead,
-		edits: []edit{{"internal/replica/shard/apply.go", "if isPurgeable(fence, d.state.Watermark, d.holds)", "if fence.DeletedAt != 0"}},
+		edits: []edit{replace("if isPurgeable(fence, d.state.Watermark, d.holds)", "if fence.DeletedAt != 0")},
 	},
 	{
 		name: "G1-snapshot-hold", guard: inSimulation("TestTenantSnapshotOutlastsTheRetention"), expected: `cleanup violated.*snapshot`,
-		edits: []edit{{"internal/replica/store/safe_point.go", "limit = min(limit, hold.timestamp)", ""}},
+		edits: []edit{replace("limit = min(limit, hold.timestamp)", "")},
 	},
 	{
 		name: "G1-running-time", guard: test{"internal/cluster/catalog", "TestForwardClockStepSweepsNothingEarly"}, expected: `Should be zero, but was`,
-		edits: []edit{{"internal/cluster/catalog/safepoint.go", "return min(expired, now.Add(-retention))", "return max(expired, now.Add(-retention))"}},
+		edits: []edit{replace("return min(expired, now.Add(-retention))", "return max(expired, now.Add(-retention))")},
 	},
 	{
 		name: "G2-follower-watermark", guard: inSimulation("TestIsolatedFollowerAnswersNoReadBelowTheWatermark"), expected: `a follower answered below`,
-		edits: []edit{{"internal/replica/shard/read.go", "knowsWatermark := isChecksum", "knowsWatermark := true"}},
+		edits: []edit{replace("knowsWatermark := isChecksum", "knowsWatermark := true")},
 	},
 	{
 		name: "G2-deposed-controller", guard: inSimulation("TestPausedControllerAnswersNoReadBelowTheWatermark"), expected: `a follower answered below`,
-		edits: []edit{{"internal/replica/store/safe_point.go", " - max(age-safePointAgeAllowance, 0)", ""}},
+		edits: []edit{replace(" - max(age-safePointAgeAllowance, 0)", "")},
 	},
 	{
 		name: "G2-follower-bound-by-tenant", guard: inSimulation("TestFollowerWithAnOutdatedSpanAnswersNoReadBelowTheWatermark"), expected: `a follower answered below`,
-		edits: []edit{{holdsFile, "keyspace.TenantSpan(read.Call.tenant())", "keyspace.Span(d.view.Span)"}},
+		edits: []edit{replace("keyspace.TenantSpan(read.Call.tenant())", "keyspace.Span(d.view.Span)")},
 	},
 	{
 		name: "G3-rescan-tombstone-order", guard: test{"internal/storage/mvcc", "TestRescanResumesAfterRestartAndRemovesTombstoneLast"}, expected: `Expected nil, but got`,
-		edits: []edit{{"internal/storage/mvcc/rescan.go", "if bytes.Compare(newest, keys.start) < 0 {",
-			"if decodeSuffix(newest).kind != kindValue { _ = s.deleteKey(newest, 0) }\nif bytes.Compare(newest, keys.start) < 0 {"}},
+		edits: []edit{replace("if bytes.Compare(newest, keys.start) < 0 {",
+			"if decodeSuffix(newest).kind != kindValue { _ = s.deleteKey(newest, 0) }\nif bytes.Compare(newest, keys.start) < 0 {")},
 	},
 	{
 		name: "G4-read-recheck", guard: test{"internal/replica/shard", "TestReadIsCheckedAgainAfterItsFetch/watermark_above_read"},
@@ -231,23 +231,23 @@ var ruleSafeguards = []safeguard{
 	},
 	{
 		name: "T11-reused-key", guard: inSimulation("TestReusedIdempotencyKeyIsRefusedAfterAFailover"), expected: `accepted for two different writes`,
-		edits: []edit{{"internal/replica/shard/duplicate.go", "case !isRepeat:", "case !isRepeat && false:"}},
+		edits: []edit{replace("case !isRepeat:", "case !isRepeat && false:")},
 	},
 	{
 		name: "G5-retry-record-expiry", guard: inSimulation("TestIdempotencyKeyExpiresAtTheWatermarkBeforeTheSweep"), expected: `the key outlasted the watermark`,
-		edits: []edit{{"internal/replica/shard/duplicate.go", " || record.Timestamp <= hlc.Timestamp(e.state.Watermark)", ""}},
+		edits: []edit{replace(" || record.Timestamp <= hlc.Timestamp(e.state.Watermark)", "")},
 	},
 	{
 		name: "S6-no-background-retry", guard: test{"internal/storage/mvcc", "TestDiskErrorInBackgroundWorkIsFatalAndNamesTheFile/pebble-memtable-flush_sync-sst"},
 		expected: `only a creation that races with the failure`,
-		edits:    []edit{{"internal/storage/mvcc/monitored_fs.go", "m.engine.getFailure(); err != nil", "m.engine.getFailure(); false"}},
+		edits:    []edit{replace("m.engine.getFailure(); err != nil", "m.engine.getFailure(); false")},
 	},
 	{
 		name: "T9-reverse-scan-route", guard: inSimulation("TestReverseScanWithStaleRoutesStartsAtTheLastShard"), expected: wrongRead,
-		edits: []edit{{"internal/kvclient/reverse_scan.go", "!routeReaches(response.Route, span.End)", "false"}},
+		edits: []edit{replace("!routeReaches(response.Route, span.End)", "false")},
 	},
 	{
 		name: "G4-stale-sweep", guard: test{"internal/storage/mvcc", "TestSweepPlannedBeforeImportIsDropped"}, expected: `Should be zero, but was`,
-		edits: []edit{{"internal/storage/mvcc/sweep.go", "e.garbage.find(s.shard) != s.index || ", ""}},
+		edits: []edit{replace("e.garbage.find(s.shard) != s.index || ", "")},
 	},
 }

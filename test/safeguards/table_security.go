@@ -7,26 +7,26 @@ const acceptedRevokedToken = `expected: "un\w+"\s+actual  : "ok"`
 var securitySafeguards = []safeguard{
 	{
 		name: "snapshot-role", guard: test{"test/security", "TestReadAllTokenSharesSnapshotsOnlyWithItsRole"}, expected: "released by another role",
-		edits: []edit{{"internal/cluster/catalog/snapshots.go", "origin.IsReadAllToken && !stored.IsFromReadAllToken", "false"}},
+		edits: []edit{replace("origin.IsReadAllToken && !stored.IsFromReadAllToken", "false")},
 	},
 	{
 		name: "snapshot-tenant-role", guard: test{"test/security", "TestReadAllTokenSharesSnapshotsOnlyWithItsRole"}, expected: "released by another role",
-		edits: []edit{{"internal/cluster/catalog/snapshots.go", "origin.IsTenantToken && !stored.IsFromTenantToken", "false"}},
+		edits: []edit{replace("origin.IsTenantToken && !stored.IsFromTenantToken", "false")},
 	},
 	{
 		name: "revocation-from-peers", guard: test{"internal/security/auth", "TestCutOffNodePullsFromAnyOneNeighbor"}, expected: acceptedRevokedToken,
-		edits: []edit{{"internal/security/auth/authenticator.go", "a.replicator.pullFromNeighbors(ctx)", "false"}},
+		edits: []edit{replace("a.replicator.pullFromNeighbors(ctx)", "false")},
 	},
 	{
 		name: "revocation-after-restart", guard: test{"internal/security/auth", "TestRestartedNodeWaitsForItsLastRevocation"}, expected: acceptedRevokedToken,
-		edits: []edit{{"internal/security/auth/authenticator.go", " && a.revocation.canEnforceRevocations()", ""}},
+		edits: []edit{replace(" && a.revocation.canEnforceRevocations()", "")},
 	},
 	{
 		name: "revoked-ids-after-restart", guard: test{"internal/security/auth", "TestRestartedNodeBesideAnOutdatedLogRefusesOnlyRevokedTokens"}, expected: acceptedRevokedToken,
-		edits: []edit{{"internal/security/auth/authenticator.go", "a.revocation.isRevokedInStorage(principal.token.Id)", "false"}},
+		edits: []edit{replace("a.revocation.isRevokedInStorage(principal.token.Id)", "false")},
 	},
 	{
 		name: "tokens-on-isolated-node", guard: test{"internal/security/auth", "TestIsolatedNodeRefusesTokensUntilOneNeighborAnswers"}, expected: acceptedRevokedToken,
-		edits: []edit{{"internal/security/auth/authenticator.go", "a.replicator.hasLostAllNeighbors()", "false"}},
+		edits: []edit{replace("a.replicator.hasLostAllNeighbors()", "false")},
 	},
 }

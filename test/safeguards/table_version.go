@@ -6,14 +6,14 @@ var versionGuard = test{"internal/cluster/catalog", "TestVersionRisesOnlyWithEve
 var versionSafeguards = []safeguard{
 	{
 		name: "version-every-build", guard: versionGuard, expected: `an older build is a member`,
-		edits: []edit{{"internal/cluster/catalog/cluster_version.go", "supported.Maximum < version", "false"}},
+		edits: []edit{replace("supported.Maximum < version", "false")},
 	},
 	{
 		name: "version-every-disk", guard: versionGuard, expected: `a member lacks the version`,
-		edits: []edit{{"internal/cluster/catalog/cluster_version.go", "!hasStored[node.Id]", "false"}},
+		edits: []edit{replace("!hasStored[node.Id]", "false")},
 	},
 	{
 		name: "version-registration", guard: versionGuard, expected: `an older build registers`,
-		edits: []edit{{"internal/cluster/catalog/nodes.go", "t.root.ClusterVersion.GetState()); err != nil", "t.root.ClusterVersion.GetState()); false"}},
+		edits: []edit{replace("t.root.ClusterVersion.GetState()); err != nil", "t.root.ClusterVersion.GetState()); false")},
 	},
 }

@@ -18,6 +18,7 @@ func (c *Catalog) GetClusterVersion() clusterversion.State { return c.clusterVer
 // RequireVersion is step 1 of an upgrade. It fails unless the registered build of every member supports version.
 func (c *Catalog) RequireVersion(ctx context.Context, version clusterversion.Version) error {
 	return c.raiseClusterVersion(ctx, clusterversion.State{Required: version}, func(node *wire.Node) string {
+		// safeguard: version-every-build
 		if supported := node.Build.GetRange(); supported.Maximum < version {
 			return "runs a build that supports versions " + supported.String()
 		}
@@ -28,6 +29,7 @@ func (c *Catalog) RequireVersion(ctx context.Context, version clusterversion.Ver
 // ActivateVersion is step 2. It fails unless hasStored has the ID of every member.
 func (c *Catalog) ActivateVersion(ctx context.Context, version clusterversion.Version, hasStored map[uint64]bool) error {
 	return c.raiseClusterVersion(ctx, clusterversion.State{Active: version, Required: version}, func(node *wire.Node) string {
+		// safeguard: version-every-disk
 		if !hasStored[node.Id] {
 			return "has not stored the version"
 		}

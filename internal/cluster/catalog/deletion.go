@@ -30,6 +30,7 @@ func (c *Catalog) DeleteTenant(ctx context.Context, origin Origin, id keyspace.T
 	resultKey := makeResultKey(resultDeleteTenant, origin.Request)
 	var result *wire.ResultRecord
 	var deletedAt hlc.Timestamp
+	// safeguard: tenant-delete-id
 	var isMarked bool
 	for {
 		committedAt, err := c.submit(ctx, origin.After, func(t *transaction) error {

@@ -42,6 +42,7 @@ func (c *Catalog) RegisterNode(ctx context.Context, node *wire.Node) (stored, re
 	tokenKey, addressKey := tokenPrefix+node.DiskToken, addressPrefix+node.Address
 	var own, other *wire.NodeRecord
 	_, err = c.submit(ctx, 0, func(t *transaction) error {
+		// safeguard: version-registration
 		if err := node.Build.GetRange().CheckState(t.root.ClusterVersion.GetState()); err != nil {
 			return wire.InvalidArgumentf("%v", err)
 		}
@@ -91,6 +92,7 @@ func (t *transaction) displaceNodeAt(address string) uint64 {
 	if previous == nil || previous.Node.Address != address || previous.Retired {
 		return 0
 	}
+	// safeguard: S3-displaced-node-returns
 	previous.Retired, previous.Displaced = true, true
 	t.putNode(previous)
 	return previous.Node.Id

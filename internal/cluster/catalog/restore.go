@@ -111,6 +111,7 @@ func (c *Catalog) checkAfterRestore(ctx context.Context, at hlc.Timestamp) error
 	if err != nil || (!root.IsRestoring() && (root.GetLastTenantId() != 0 || root.GetRestore() != nil)) {
 		return err
 	}
+	// safeguard: S7-earlier-timestamps
 	if root, _, err = c.readRoot(ctx, 0); root.GetRestore() == nil {
 		return err
 	}

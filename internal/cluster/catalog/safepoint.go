@@ -112,6 +112,7 @@ func (t *transaction) sampleRetention() hlc.Timestamp {
 		}
 	}
 	t.put(samplesKey, &wire.RetentionSamples{Samples: thinSamples(samples, running, retention)})
+	// safeguard: G1-running-time
 	return min(expired, now.Add(-retention))
 }
 

@@ -90,6 +90,7 @@ func (c *Catalog) prepareSnapshot(ctx context.Context, origin Origin, request *w
 		return 0, err
 	}
 	owner, _, err := c.ResolveTenant(ctx, index.Name, at, 0)
+	// safeguard: N3-snapshot-holds-own-id
 	if err == nil && owner.GetId() != request.TenantId {
 		err = describeAbsenceAtSnapshot(request)
 	}
@@ -137,6 +138,7 @@ func (t *transaction) checkSnapshot(stored *wire.SnapshotRecord) error {
 	if snapshot.TenantId != 0 {
 		oldestPermitted = GetTenantSafePoint(safePoint, keyspace.TenantID(stored.HeldTenantId))
 	}
+	// safeguard: G1-renewal-is-exact
 	isHeld := snapshot.Exact && hasExactHold(safePoint, stored.HeldTenantId, snapshot.Timestamp)
 	if hlc.Timestamp(snapshot.Timestamp) < oldestPermitted && !isHeld {
 		return wire.Errorf(wire.Code_CODE_BELOW_WATERMARK, "snapshot timestamp %d is below the safe point %d", snapshot.Timestamp, oldestPermitted)
@@ -159,6 +161,7 @@ func (c *Catalog) DeleteSnapshot(ctx context.Context, origin Origin, request *wi
 			return wire.Errorf(wire.Code_CODE_SNAPSHOT_NOT_FOUND, "no snapshot has ID %d", request.Id)
 		case !isInScope(stored, origin, request.TenantId):
 			return wire.Errorf(wire.Code_CODE_SNAPSHOT_NOT_FOUND, "snapshot %d does not belong to the tenant in the request", request.Id)
+			// safeguard: snapshot-role, snapshot-tenant-role
 		case origin.IsTenantToken && !stored.IsFromTenantToken, origin.IsReadAllToken && !stored.IsFromReadAllToken:
 			return wire.Errorf(wire.Code_CODE_PERMISSION_DENIED,
 				"snapshot %d was created by another role; release it with that role or an admin token", request.Id)

@@ -78,6 +78,7 @@ func (c *cluster) newLossCheck(now time.Time) func(keyspace.NodeID) string {
 		switch {
 		case c.nodesByID[id].isLive(now):
 			return "it answers at " + c.nodesByID[id].node.Address
+			// safeguard: S3-needed-node-is-not-lost
 		case neededBy[id] != 0:
 			return fmt.Sprintf("the nodes that answer are no majority of shard %d", neededBy[id])
 		case hasGaps:

@@ -125,6 +125,7 @@ func (s *survey) findHeld(shard *wire.Descriptor, member *wire.Replica) *wire.De
 func (s *survey) hasMajority(descriptor *wire.Descriptor, span keyspace.Span, canSplit func(parent *wire.Descriptor, node uint64) bool) bool {
 	return descriptor.HasQuorum(func(member *wire.Replica) bool {
 		held := s.findHeld(descriptor, member)
+		// safeguard: S8-removed-member
 		return held != nil && held.Span().Overlaps(span) && (held.ShardId == descriptor.ShardId || (canSplit != nil && canSplit(held, member.NodeId)))
 	})
 }
@@ -191,6 +192,7 @@ func (s *survey) planShards(spareNode uint64) (shards []*wire.RebuiltShard, lagg
 		}
 		if newest != nil && !newest.IsRemainder && (s.hasMajority(newest.Shard, segment.span, nil) || s.hasMajority(newest.Shard, segment.span, canSplit)) {
 			hasMajority[newest.Shard.ShardId], lagging = true, cmp.Or(unsplit, lagging)
+			// safeguard: S8-logged-promotion
 			if newest.LoggedShard != nil && !s.hasMajority(newest.LoggedShard, segment.span, canSplit) {
 				lagging = newest
 			}
@@ -207,6 +209,7 @@ func (s *survey) planShards(spareNode uint64) (shards []*wire.RebuiltShard, lagg
 		if segment.span.Overlaps(keyspace.TenantSpan(keyspace.CatalogTenant)) {
 			return nil, nil, wire.Errorf(wire.Code_CODE_CONDITION_FAILED, "the catalog has lost its majority, and cannot be rebuilt: restore a backup into a new cluster")
 		}
+		// safeguard: S8-longest-log
 		survivor := s.findLongestLog(newest, segment.span)
 		shards = append(shards, &wire.RebuiltShard{Survivor: survivor, Shard: &wire.Descriptor{
 			StartKey: segment.span.Start, EndKey: segment.span.End,

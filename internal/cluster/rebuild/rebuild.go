@@ -69,6 +69,7 @@ func (r *Rebuild) Plan(ctx context.Context) (*wire.RebuildResult, error) {
 		}
 		isConfirmed := current.isConfirmedBy(r.survey)
 		r.survey = current
+		// safeguard: S8-declaration-first
 		r.lagging = lagging
 		if isConfirmed {
 			return &wire.RebuildResult{Shards: shards, Floor: current.floor}, err

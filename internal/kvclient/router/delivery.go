@@ -287,6 +287,7 @@ func (d *delivery) coversAllAttempts(code wire.Code) bool {
 	case wire.Code_CODE_CONDITION_FAILED:
 		return !declaresNodesLost(d.request) // An earlier attempt may still run on another node.
 	case wire.Code_CODE_TENANT_NOT_FOUND:
+		// safeguard: N3-unresolved-attempt
 		return !d.request.ChecksFenceFirst
 	case wire.Code_CODE_TENANT_EXISTS, wire.Code_CODE_SNAPSHOT_NOT_FOUND:
 		return d.class == classIdempotent

@@ -96,6 +96,7 @@ func (r *Router) ReadTimestamp(ctx context.Context, span keyspace.Span, after hl
 	fresh := after
 	request := &wire.Request{Operation: wire.Operation_OPERATION_READ_TIMESTAMP, After: uint64(after), AllowLease: allowLease, RequireQuorum: !allowLease}
 	err := r.VisitShards(ctx, span, request, func(response *wire.Response) {
+		// safeguard: T9-fresh-timestamp
 		fresh = max(fresh, hlc.Timestamp(response.Timestamp))
 	})
 	if err != nil {

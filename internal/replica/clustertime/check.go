@@ -37,6 +37,7 @@ func (c *Clock) runCheck(t *timeline, now hlc.Reading) (targets []keyspace.NodeI
 		if c.sample.seed == 0 || c.sample.isWidened {
 			c.sample.seed = c.config.DrawSeed()
 		}
+		// safeguard: T6-new-measurements
 		c.sample.restart(now)
 		c.checkedOffset, c.nextCheckAt, c.nextQueryAt = now.Offset(), 0, 0
 	}
@@ -84,9 +85,11 @@ func (c *Clock) concludeFromCluster(t *timeline, p *poll, now hlc.Reading) {
 		c.stableSince = now.Monotonic
 	}
 	if p.isRefuted(agreeing, disagreeing) {
+		// safeguard: T6-drift
 		t.isVerified, c.nextCheckAt = false, now.Monotonic+p.getRetryInterval()
 		if p.isRefuted(p.compareTimes(t.acceptedOffset)) {
 			// The node keeps the time that refuted it. Otherwise a partition would leave its wall clock uncontested.
+			// safeguard: T6-drift
 			t.acceptedOffset, t.verifiedOffset, t.heldCorrection = p.findRefutingOffset(), 0, 0
 		}
 		return
@@ -121,6 +124,7 @@ func (c *Clock) approachVerifiedOffset(t *timeline, now hlc.Reading) {
 
 // chooseOffset returns the offset to stamp with, given that a quorum has this node's wall clock, or 0 while that is unknown.
 func (c *Clock) chooseOffset(t *timeline, p *poll, now hlc.Reading) time.Duration {
+	// safeguard: time-common-step
 	if p.isWallEstablished() {
 		return c.approachWall(t, p, now)
 	}

@@ -73,7 +73,10 @@ type timeline struct {
 	minimumOrigin time.Duration
 }
 
-func scaleMonotonic(now hlc.Reading) time.Duration { return now.Monotonic / 100 * catchUpPercent }
+func scaleMonotonic(now hlc.Reading) time.Duration {
+	// safeguard: time-catch-up
+	return now.Monotonic / 100 * catchUpPercent
+}
 
 // getMinimum returns the lowest time that the cluster's earlier timestamps permit.
 func (t *timeline) getMinimum(now hlc.Reading) time.Duration {
@@ -112,11 +115,13 @@ func New(config Config) *Clock {
 // Read implements hlc.Clock.
 func (c *Clock) Read() hlc.Reading {
 	now, t := c.config.Source.Read(), c.timeline.Load()
+	// safeguard: cluster-clock-check
 	now.Correction, now.IsUnverified = t.getCorrection(now), !c.isVerified(t, now)
 	return now
 }
 
 func (c *Clock) isVerified(t *timeline, now hlc.Reading) bool {
+	// safeguard: T6-step
 	return t.isVerified && (now.Offset()-t.verifiedOffset).Abs() <= c.config.MaxClockSkew
 }
 
@@ -159,6 +164,7 @@ func (c *Clock) Tick(maxGranted hlc.Timestamp) (query *wire.ClockMessage, target
 		// A verified clock can be behind the others, after a small step or on a slow link. That is no error of the cluster's time.
 		maxLag := max(c.maxMedianOffset-now.Offset(), 0)
 		if c.isVerified(t, now) && maxGranted.Sub(now.Timestamp()) > c.config.MaxCeilingLead+maxLag {
+			// safeguard: time-minimum
 			c.cover(t, maxGranted, now)
 		}
 	})
@@ -195,6 +201,7 @@ func (c *Clock) Receive(node keyspace.NodeID, message *wire.ClockMessage) (answe
 	c.updateTimeline(func(t *timeline, now hlc.Reading) {
 		// A minimum follows its node's monotonic clock. If that has run ahead, so has the wall clock, or it has stepped.
 		if time.Duration(message.MinimumWall) <= t.getAcceptedTime(now)+c.config.MaxClockSkew {
+			// safeguard: time-minimum-spreads
 			c.adoptMinimum(t, time.Duration(message.Minimum), now)
 		}
 		if message.Answer != nil {

@@ -118,7 +118,9 @@ func (p *poll) isTimeDisputed(offset time.Duration) bool {
 func (p *poll) isQuorum(own, other tally) bool {
 	zoneExcess := 2*own.zoneWeight - float64(p.zoneCount)
 	isLargeEnough := own.count >= minDecidingCount || 2*own.count >= len(p.nodes)
+	// safeguard: time-verified-alone
 	isRemainder := (zoneExcess > weightTolerance && isLargeEnough) || (len(p.nodes) == 2 && p.isSoleVoter)
+	// safeguard: T6-half-of-the-weight
 	return own.count > other.count && zoneExcess > -weightTolerance && (2*own.count > len(p.nodes) || (p.hasWaited() && isRemainder))
 }
 
@@ -136,6 +138,7 @@ func (p *poll) hasDissent() bool {
 // Half of the nodes suffice if no other answers.
 func (p *poll) isWallEstablished() bool {
 	count := p.sumAnswers(func(a answer) bool {
+		// safeguard: time-holdover, time-holdover-ends
 		return p.followsWall(a) || (p.hasSameWall(a) && a.stableDuration >= holdoverDuration)
 	}).count
 	return 2*count > len(p.nodes) || (2*count == len(p.nodes) && count == len(p.answers) && p.hasWaited())
@@ -144,6 +147,7 @@ func (p *poll) isWallEstablished() bool {
 // isWallUncontested reports whether the nodes that stamp with another time are outnumbered or absent, as after a start of all nodes.
 func (p *poll) isWallUncontested() bool {
 	following, contradicting := p.sumAnswers(p.followsWall).count, p.sumAnswers(p.contradictsWall).count
+	// safeguard: time-contradiction, time-contradiction-memory
 	if following == 0 && p.wasContested(p.offset, p.maxSkew) {
 		return false // The silence of the contradicting node does not make this clock right.
 	}
@@ -154,6 +158,7 @@ func (p *poll) isWallUncontested() bool {
 	if contradicting == 0 {
 		return len(p.answers) == len(p.nodes) || p.hasQuorumWaited() || (following > 0 && p.waitDuration >= joinTimeout)
 	}
+	// safeguard: time-contradiction, time-contradiction-tie
 	return p.isFinal() && following > contradicting
 }
 
@@ -167,6 +172,7 @@ func (p *poll) hasQuorumWaited() bool {
 // recordContest remembers a time that contradicts the local wall clock. Only another node with that clock may have heard it.
 func (p *poll) recordContest() {
 	isRelayed := func(a answer) bool {
+		// safeguard: time-contradiction-relay
 		return a.isContested && p.hasSameWall(a) && !a.contestingTime.Admits(p.offset, p.maxSkew)
 	}
 	if index := slices.IndexFunc(p.answers, p.contradictsWall); index >= 0 {

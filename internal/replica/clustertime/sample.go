@@ -100,6 +100,7 @@ func (s *sample) drawNodes(self keyspace.NodeID, members []*wire.Node) (others [
 		members = members[:sampleSize]
 	}
 	for _, member := range members {
+		// safeguard: T6-zone-weights, time-whole-cluster
 		s.nodes = append(s.nodes, sampledNode{id: keyspace.NodeID(member.Id), zoneWeight: 1 / float64(zoneSizes[member.Zone])})
 		others = append(others, keyspace.NodeID(member.Id))
 	}

@@ -91,6 +91,7 @@ func (m *Member) handleReady() {
 			m.sendCommitted(keyspace.ReplicaID(message.GetTo()), message.GetIndex())
 			m.sendRaft(message)
 		case raftpb.MsgVote:
+			// safeguard: fix-unsynced-term
 			voteRequests = append(voteRequests, message)
 		case raftpb.MsgSnap:
 			m.sendSnapshot(keyspace.ReplicaID(message.GetTo()))
@@ -131,6 +132,7 @@ func (m *Member) deferUntilSynced(sequence raftlog.Sequence, messages []*raftpb.
 func (m *Member) deliverSynced() {
 	count := 0
 	for _, waiting := range m.unsynced {
+		// safeguard: sync-before-acknowledgement
 		if waiting.sequence > m.host.Conditions().SyncedSequence {
 			break
 		}

@@ -51,6 +51,7 @@ type election struct {
 // hold whatever the member may have forgotten (R2).
 func (e *election) mayVote(last *wire.EntryID) bool {
 	m := e.member
+	// safeguard: R2-entry-bound
 	return !m.binding.isBound() && (m.recovery == nil || m.recovery.isCoveredBy(last))
 }
 
@@ -94,6 +95,7 @@ func (e *election) sendGrant(response *raftpb.Message) {
 		m.sendRaft(response)
 		return
 	}
+	// safeguard: B5-vote-carries-floor
 	vote := &wire.Vote{Term: response.GetTerm(), Floor: uint64(m.binding.getVoteFloor())}
 	m.sendControl(keyspace.ReplicaID(response.GetTo()), &wire.ReplicaMessage{Vote: vote})
 }
@@ -177,12 +179,14 @@ func (e *election) tick() {
 		m.queryExcludedVoters()
 	}
 	// The candidate and its voter each wait for the sync in progress, and for their own.
+	// safeguard: fix-slow-sync-election
 	backoff := campaignTimeout<<min(e.attemptCount, maxBackoffShift) + 4*conditions.SyncLatency
 	switch {
 	case m.binding.isBound():
 		m.binding.sendInquiry()
 	case e.mayCampaign() && m.state.Shard.HasQuorum(m.IsAlive):
 		_ = m.raft.Campaign() // Raft reports no error for a campaign that it declines.
+		// safeguard: fix-lost-release
 	case m.binding.ledTerm != 0 && m.binding.ledTerm >= e.leaderTerm:
 		// No campaign of this member will prompt an inquiry from followers that missed its release.
 		m.binding.sendRelease(false)
@@ -198,6 +202,7 @@ func (e *election) tick() {
 
 // CheckLeader asks the leader whether it still leads, at a bounded rate. A client may have been sent here by it.
 func (m *Member) CheckLeader() {
+	// safeguard: fix-lost-release
 	if e := &m.election; m.now() >= e.nextInquiryAt && m.binding.isBound() {
 		e.nextInquiryAt = m.now() + campaignTimeout
 		m.binding.sendInquiry()

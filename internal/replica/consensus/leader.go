@@ -80,6 +80,7 @@ func (l *Leader) RaiseToFloor() bool {
 	if l.Phase != PhaseApplying || m.state.AppliedTerm != l.Term {
 		return false
 	}
+	// safeguard: floor
 	floor := max(hlc.Timestamp(m.state.Stamp), m.binding.getVoteFloor())
 	if conditions := m.host.Conditions(); conditions.Peers.IsFloorPremature(floor, conditions.Now) {
 		return false
@@ -166,6 +167,7 @@ func (l *Leader) isIdle() bool {
 // release frees the followers, and passes on HighWater in place of the ceiling, so that the successor's timestamps do not jump.
 func (l *Leader) release() {
 	b := l.member.binding
+	// safeguard: T5-release-carries-high-water
 	b.raiseFloor(l.HighWater)
 	b.ledTerm, b.releasedTerm = l.Term, max(b.releasedTerm, l.Term)
 	b.sendRelease(l.handoff.isTransferring)

@@ -113,9 +113,11 @@ func (m *Member) HasUnappliedEntries() bool {
 
 // activate reports whether the member may exchange Raft messages.
 func (m *Member) activate() bool {
+	// safeguard: restart-recovery
 	if m.recovery != nil && m.host.IsSpanConfirmed(m.state.Shard.Span()) {
 		m.recovery = nil
 	}
+	// safeguard: B4-no-vote-after-restart
 	if !m.isActive && !m.host.Conditions().WaitsForLeases && (m.recovery == nil || m.recovery.isBounded()) {
 		m.isActive = true
 		m.election.scheduleFirstCampaign()
@@ -181,6 +183,7 @@ func (m *Member) dispatch(from keyspace.NodeID, message Message) {
 		m.sendMissingReplica(from, sender, control.RecoveryAnswer)
 	case control.GetSnapshotRequest() != nil:
 		m.sendSnapshot(sender)
+		// safeguard: R1-no-acknowledgement
 	case !m.activate() || m.isExcluded(from):
 	case control == nil:
 		if m.admitRaftMessage(from, message.Raft) {
@@ -211,6 +214,7 @@ func (m *Member) admitRaftMessage(from keyspace.NodeID, message *raftpb.Message)
 		}
 		// Entries for a stalled disk would only accumulate in memory.
 		return len(message.Entries) == 0 || !m.host.Conditions().IsDiskStalled
+		// safeguard: B3-no-vote-while-bound
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		m.sendCommitted(keyspace.ReplicaID(message.GetFrom()), message.GetIndex())
 		return m.election.admitVoteRequest(from, message)

@@ -16,6 +16,7 @@ import (
 func lacksRecordedRun(state *wire.ShardState, node keyspace.NodeID, history lease.RunHistory) bool {
 	for _, recorded := range state.MemberRuns {
 		if recorded.NodeId == uint64(node) {
+			// safeguard: R5-recorded-run
 			return !history.Includes(recorded)
 		}
 	}

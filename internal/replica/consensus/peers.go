@@ -25,6 +25,7 @@ func (p *peers) now() time.Duration { return p.host.Conditions().Now.Monotonic }
 
 // isExcluded reports whether the node's checkpoint forbids it to work with node in this shard (R4).
 func (p *peers) isExcluded(node keyspace.NodeID) bool {
+	// safeguard: R4-no-message
 	return p.host.Conditions().Peers.IsExcluded(node) && p.state.Shard.ID() != keyspace.CatalogShard
 }
 

@@ -68,6 +68,7 @@ func (b binding) receiveBind(from keyspace.NodeID, leaderID keyspace.ReplicaID, 
 	status := m.raft.BasicStatus()
 	switch epoch := m.getPeer(from).Epoch; {
 	// A pre-candidate could still complete its campaign.
+	// safeguard: fix-bound-pre-candidate
 	case status.RaftState != raft.StateFollower || bind.Term != status.GetTerm() || bind.Term <= b.releasedTerm || epoch == 0:
 		return
 	case !b.isBound():
@@ -100,6 +101,7 @@ func (b binding) receiveRelease(from keyspace.NodeID, release *wire.Release) {
 	if from == b.leaderNode && release.Term >= b.term {
 		b.epoch = 0
 	}
+	// safeguard: fix-handoff-election
 	if release.HasSuccessor {
 		b.member.election.postponeCampaign() // A second candidate could split the vote.
 	}

@@ -23,7 +23,10 @@ type quorumGrant struct {
 func (l *Leader) GetCeiling() hlc.Timestamp { return l.getQuorumGrant().ceiling }
 
 // HasLease reports whether no other member can have become leader by the start of this cycle.
-func (l *Leader) HasLease() bool { return l.member.now() < l.getQuorumGrant().leaseUntil }
+func (l *Leader) HasLease() bool {
+	// safeguard: T8-lease
+	return l.member.now() < l.getQuorumGrant().leaseUntil
+}
 
 // findGrant returns the grant of member's node if it counts for this shard (B2).
 func (l *Leader) findGrant(member *wire.Replica) (lease.Grant, bool) {

@@ -90,6 +90,7 @@ func (r *recovery) tick() {
 
 func (r *recovery) receiveAnswer(from keyspace.NodeID, sender keyspace.ReplicaID, answer *wire.RecoveryAnswer) {
 	m := r.member
+	// safeguard: R2-own-query
 	if lease.BootID(answer.Query.GetBootId()) != m.host.Conditions().Peers.Runs.GetBoot() {
 		return
 	}
@@ -124,6 +125,7 @@ func (r *recovery) evaluateAnswers() {
 		m.binding.raiseFloor(hlc.Timestamp(bound.Floor))
 		r.enterTerm(bound.Term)
 	}
+	// safeguard: R2-falling-bound
 	if !r.isCoveredBy(bound.LastEntry) {
 		m.binding.entryBound = bound.LastEntry
 	}
@@ -135,6 +137,7 @@ func (r *recovery) enterTerm(term uint64) {
 	m := r.member
 	hardState := m.log.HardState()
 	if hardState.Term < term || hardState.Vote == 0 {
+		// safeguard: R2-term
 		hardState.Term, hardState.Vote = max(hardState.Term, term), uint64(m.id)
 	}
 	m.log.Append(&hardState, nil)
@@ -145,10 +148,12 @@ func (r *recovery) enterTerm(term uint64) {
 
 func (r *recovery) confirmIfApplied() {
 	m := r.member
+	// safeguard: R3-applied-entry
 	if !r.isCoveredBy(&wire.EntryID{Index: m.state.AppliedIndex, Term: m.state.AppliedTerm}) {
 		return
 	}
 	// A frozen shard's keys may have passed to shards that this disk has forgotten.
+	// safeguard: R3-frozen-shard
 	if !m.state.Merge.IsFrozen() {
 		m.host.ConfirmSpan(m.state.Shard.Span(), m.binding.floor)
 		m.recovery = nil

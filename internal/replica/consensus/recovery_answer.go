@@ -17,10 +17,12 @@ func AnswerWithoutReplica(host Host, shard keyspace.ShardID, from keyspace.NodeI
 
 // answerRecoveryQuery waits until this node has durably witnessed the requester's run, so that it will refuse any disk without that run (R5).
 func answerRecoveryQuery(host Host, shard keyspace.ShardID, from keyspace.NodeID, query Message, describe func() *wire.RecoveryAnswer) {
+	// safeguard: R5-durable-witness
 	if !host.Conditions().Peers.GetPeer(from).IsWitnessDurable {
 		return
 	}
 	if answer := describe(); answer != nil {
+		// safeguard: R2-floor
 		answer.Query, answer.Floor = query.Control.RecoveryQuery, max(answer.Floor, uint64(host.Conditions().Peers.MaxGranted))
 		host.SendMessage(from, shard, query.MakeReply(&wire.ReplicaMessage{RecoveryAnswer: answer}))
 	}
@@ -40,6 +42,7 @@ func (m *Member) describeLog() *wire.RecoveryAnswer {
 		answer.Floor, answer.IsLeader = max(answer.Floor, uint64(m.leader.HighWater)), true
 	}
 	// A member that does not vote cannot be elected either, so no member must wait for its uncommitted entries.
+	// safeguard: R2-learner-reports-commit
 	if !m.state.Shard.FindByID(m.id).IsVoter() {
 		answer.LastEntry = getEntryID(m.log, min(status.GetCommit(), last.Index))
 	}

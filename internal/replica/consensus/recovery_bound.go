@@ -47,10 +47,13 @@ func (s answerSet) computeBound(host Host, own receivedAnswer) (bound *wire.Reco
 	if leader := s.findLeaderOfLearner(own.id); leader != nil {
 		return &wire.RecoveryAnswer{Term: leader.Term, LastEntry: &wire.EntryID{}}, nil
 	}
+	// safeguard: R2-newest-descriptor
 	required := append(slices.Clip(s), own).listRequired(own.id)
+	// safeguard: R2-sole-voter
 	if !slices.ContainsFunc(required, (*wire.Replica).IsLastingVoter) && !host.IsUnreplicated() {
 		return nil, []keyspace.NodeID{own.node} // The requester may have committed alone, and added voters that no answer lists.
 	}
+	// safeguard: R2-lost-node
 	required = slices.DeleteFunc(required, func(member *wire.Replica) bool { return host.IsNodeLost(member.Node()) })
 	conditions := host.Conditions()
 	for _, member := range required {
@@ -62,6 +65,7 @@ func (s answerSet) computeBound(host Host, own receivedAnswer) (bound *wire.Reco
 	if exempt := conditions.Checkpoint.findExempt(own.Shard, required, s, conditions.Peers); exempt != nil && !s.isComplete(required, conditions.Peers) {
 		required = slices.DeleteFunc(required, func(member *wire.Replica) bool { return member == exempt })
 		// The exempt member may be the only one that knows who has succeeded a destroyed one.
+		// safeguard: R4-no-destroyed-member
 		s = slices.DeleteFunc(slices.Clone(s), func(answer receivedAnswer) bool { return answer.IsDestroyed })
 	}
 	if !s.isComplete(required, conditions.Peers) {
@@ -84,8 +88,10 @@ func (s answerSet) findLeaderOfLearner(requester keyspace.ReplicaID) *wire.Recov
 	for _, leader := range s {
 		isInTerm := func(member *wire.Replica) bool {
 			answer := s.find(member.ID())
+			// safeguard: R2-learner-majority
 			return answer != nil && answer.IsConfirmed && answer.Term == leader.Term
 		}
+		// safeguard: R2-learner-promotion
 		if leader.IsLeader && !leader.HasPendingPromotion &&
 			leader.Shard.FindByID(requester).GetRole() == wire.Role_ROLE_LEARNER && leader.Shard.HasQuorum(isInTerm) {
 			return leader.RecoveryAnswer
@@ -106,6 +112,7 @@ func (s answerSet) listRequired(requester keyspace.ReplicaID) (required []*wire.
 		hasPendingPromotion = hasPendingPromotion || (answer.HasPendingPromotion && answer.Shard.Generation == newest.Generation)
 	}
 	for _, member := range newest.Replicas {
+		// safeguard: R2-pending-promotion, R2-departing-member
 		if member.ID() != requester && (member.Role != wire.Role_ROLE_LEARNER || hasPendingPromotion) {
 			required = append(required, member)
 		}
@@ -120,9 +127,11 @@ func (s answerSet) isComplete(required []*wire.Replica, peers *lease.Snapshot) b
 	for _, member := range required {
 		answer := s.find(member.ID())
 		// A destroyed voter shows that the descriptor is outdated, but not by what.
+		// safeguard: R2-destroyed-voter
 		if answer == nil || (answer.IsDestroyed && member.IsVoter()) {
 			return false
 		}
+		// safeguard: R2-query-after-restart
 		barrier = max(barrier, peers.GetPeer(member.Node()).AdmittedAt, answer.destroyedAt)
 	}
 	return !slices.ContainsFunc(required, func(member *wire.Replica) bool { return time.Duration(s.find(member.ID()).Query.Monotonic) <= barrier })
@@ -131,6 +140,7 @@ func (s answerSet) isComplete(required []*wire.Replica, peers *lease.Snapshot) b
 // findExempt returns the one required member whose answer the checkpoint replaces, or nil (R4). Two such members could have
 // changed the membership between themselves, so all others that the checkpoint lacks, such as a new learner, must answer.
 func (c *Checkpoint) findExempt(shard *wire.Descriptor, required []*wire.Replica, answers answerSet, peers *lease.Snapshot) *wire.Replica {
+	// safeguard: R4-confirmed-spans, R4-not-for-catalog
 	if c == nil || shard.ID() == keyspace.CatalogShard || !c.Spans.Covers(shard.Span()) {
 		return nil
 	}
@@ -140,10 +150,12 @@ func (c *Checkpoint) findExempt(shard *wire.Descriptor, required []*wire.Replica
 		case index < 0:
 			unlisted = append(unlisted, member)
 		// As leader, an earlier run may have counted the requester and the exempt member, and then lost its own unsynced state.
+		// safeguard: R4-same-runs
 		case lease.BootID(c.Peers[index].BootId) != peers.GetPeer(member.Node()).Boot:
 			return nil
 		}
 	}
+	// safeguard: R4-one-silent-peer
 	if len(unlisted) > 1 {
 		unlisted = slices.DeleteFunc(unlisted, func(member *wire.Replica) bool { return answers.find(member.ID()) != nil })
 	}

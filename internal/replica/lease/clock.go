@@ -45,6 +45,7 @@ func (p *Peer) hasRecentClock(now hlc.Reading) bool {
 // AgreesWithClock reports whether node's clock was recently measured and is within the bound of now.
 func (s *Snapshot) AgreesWithClock(node keyspace.NodeID, now hlc.Reading) bool {
 	peer := s.GetPeer(node)
+	// safeguard: peer-clock-check
 	return peer.hasRecentClock(now) && peer.clock.Admits(now.Offset(), s.maxClockSkew)
 }
 

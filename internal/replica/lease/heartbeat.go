@@ -25,6 +25,7 @@ const (
 // A demand never falls, so one that the clock covers is not kept: requests follow
 // the clock anyway, and must return with it if it turns out to be wrong (T6).
 func (t *Table) Demand(timestamp hlc.Timestamp, now hlc.Reading) (isUnrequested bool) {
+	// safeguard: demand-filter
 	if timestamp > now.Timestamp() {
 		for demand := t.demand.Load(); uint64(timestamp) > demand && !t.demand.CompareAndSwap(demand, uint64(timestamp)); {
 			demand = t.demand.Load()
@@ -48,6 +49,7 @@ func ComputeMaxCeilingLead(maxClockSkew time.Duration) time.Duration {
 // round trip, but may be granted at once. A floor beyond that allowance is from a clock error, which the cluster's time covers.
 func (s *Snapshot) IsFloorPremature(floor hlc.Timestamp, now hlc.Reading) bool {
 	lead := floor.Sub(now.Timestamp())
+	// safeguard: T4-premature-floor
 	return lead > s.maxClockSkew+ceilingWindow*3/2 && lead <= ComputeMaxCeilingLead(s.maxClockSkew)
 }
 
@@ -60,6 +62,7 @@ func (t *Table) chooseCeiling(now hlc.Reading, window, roundTrip time.Duration) 
 	required := max(now.Timestamp(), hlc.Timestamp(t.demand.Load()))
 	ceiling, minimum := min(required.Add(window), t.getCeilingLimit(now)), required.Add(time.Millisecond)
 	t.lastRequested.Store(uint64(max(ceiling, minimum)))
+	// safeguard: fix-added-round-trips
 	return max(ceiling.Add(roundTrip), minimum)
 }
 
@@ -109,6 +112,7 @@ func (t *Table) MakeHeartbeat(node keyspace.NodeID, now hlc.Reading) *wire.Heart
 	if heartbeat.IsBusy {
 		window = getCeilingWindow(peer.heldLease)
 	}
+	// safeguard: T6-no-ceiling
 	if !heartbeat.ClockUnhealthy {
 		peer.reserved = t.chooseCeiling(now, ceilingWindow, peer.roundTrip)
 		heartbeat.ReservedCeiling, heartbeat.RequestedCeiling = uint64(peer.reserved), uint64(t.chooseCeiling(now, window, peer.roundTrip))
@@ -126,6 +130,7 @@ func (t *Table) MakeHeartbeat(node keyspace.NodeID, now hlc.Reading) *wire.Heart
 			lease = Period
 		}
 		heartbeat.Lease, peer.grantedUntil = int64(lease), max(peer.grantedUntil, peer.HeartbeatAt+lease)
+		// safeguard: B1-durable-grant
 		peer.granted = min(peer.requested, t.maxGranted)
 		heartbeat.Epoch, heartbeat.GrantedCeiling = uint64(peer.Epoch), uint64(peer.granted)
 	}
@@ -169,6 +174,7 @@ func (t *Table) ReceiveHeartbeat(node keyspace.NodeID, boot BootID, heartbeat *w
 	if peer.isAdmitting {
 		t.receiveGrant(peer, heartbeat)
 		peer.measure(heartbeat, now)
+		// safeguard: grant-clock-check, grant-limit, T6-no-ceiling
 		if !now.IsUnverified && peer.clock.Admits(now.Offset(), t.maxClockSkew) && t.isPlausible(heartbeat, now) {
 			peer.requested = max(peer.requested, hlc.Timestamp(heartbeat.RequestedCeiling))
 			// The disk covers a full window whatever the lease, so that a short lease does not make reads depend on fast syncs.

@@ -41,6 +41,7 @@ func (h RunHistory) MakeStartWitness(node keyspace.NodeID) *wire.Witness {
 func (h RunHistory) Includes(witness *wire.Witness) bool {
 	for _, run := range slices.Backward(h) {
 		if run.StartSequence < witness.GetSequence() {
+			// safeguard: old-disk-detection, fix-rollback-run-history
 			return run.BootId == witness.BootId
 		}
 	}

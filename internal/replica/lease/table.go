@@ -90,6 +90,7 @@ type Table struct {
 // NewTable returns the table of a new run. All epochs of earlier runs have ended.
 func NewTable(boot BootID, maxClockSkew time.Duration, record *wire.PeerRecord) *Table {
 	maxGranted := hlc.Timestamp(record.MaxGranted)
+	// safeguard: R4-durable-exclusion, B5-floor-after-restart
 	t := &Table{
 		boot: boot, maxClockSkew: maxClockSkew, minLease: MinLease, runs: record.Runs, allowList: record.AllowList,
 		// Epochs count up from a random number, so they do not repeat across runs.

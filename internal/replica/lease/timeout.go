@@ -103,6 +103,7 @@ func (t *Table) EndSilentEpochs(now hlc.Reading) (nodes []keyspace.NodeID) {
 	version := t.version
 	for _, peer := range t.peers {
 		// A peer that sends frames but no heartbeats renews no ceiling, so it must lose its shards too.
+		// safeguard: fix-epoch-without-heartbeats
 		isSilent := now.Monotonic-peer.receiveGaps.receivedAt >= t.getTimeout(peer) || now.Monotonic-peer.HeartbeatAt >= 3*Period
 		if peer.Epoch != 0 && isSilent && now.Monotonic >= peer.grantedUntil {
 			t.endEpoch(peer)

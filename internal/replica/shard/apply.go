@@ -131,6 +131,7 @@ func (d *shardData) putFence(fence *wire.Fence) {
 func (d *shardData) applyFence(fence *wire.Fence) {
 	d.putFence(fence)
 	// The purge of an empty lifetime is repeated at the watermark, because a replica of cluster version 2 skips this one.
+	// safeguard: N4-purge-below-watermark
 	if isPurgeable(fence, d.state.Watermark, d.holds) || hasEmptyLifetime(fence) {
 		d.host.Batch().PurgeTenant(d.view.Span, keyspace.TenantID(fence.TenantId))
 	} else if isDeletedAt(fence, d.state.Watermark) {

@@ -38,8 +38,10 @@ func (r *Replica) applyReshape(reshape *wire.Reshape) {
 	}
 	if l := r.leader; l != nil {
 		l.ScheduleSync()
+		// safeguard: S2-merge-resets-cache
 		l.evaluator.cacheOwner = r.host.Cache().newOwner()
 		l.groups.restrictTo(r.view.Span)
+		// safeguard: S2-merge-carries-retries
 		l.evaluator.retryHighWater = l.HighWater // The absorbed shard may have taken retries.
 	}
 }
@@ -47,11 +49,15 @@ func (r *Replica) applyReshape(reshape *wire.Reshape) {
 // applySplit creates the right half, which inherits the stamp, the watermark, and the fences and holds of its span (S1).
 func (d *shardData) applySplit(created *wire.Descriptor) {
 	batch := d.host.Batch()
+	// safeguard: S1-split-carries-fences
 	right := mvcc.StoredShard{State: consensus.NewState(created), Fences: d.listFences(created.Span())}
+	// safeguard: S1-split-carries-high-water, S1-split-carries-watermark
 	right.State.Stamp, right.State.Watermark = d.state.Stamp, d.state.Watermark
 	right.State.MemberRuns = d.state.MemberRuns
+	// safeguard: S1-split-carries-holds
 	right.State.SafePointVersion, right.Holds = d.state.SafePointVersion, d.holds.SelectSpan(created.Span())
 	batch.PutState(right.State)
+	// safeguard: S1-split-stores-holds
 	batch.AddHolds(created.ID(), right.Holds)
 	for _, fence := range right.Fences {
 		batch.PutFence(created.ID(), fence)
@@ -66,6 +72,7 @@ func (d *shardData) absorb(leftSpan keyspace.Span, right *wire.ShardState, right
 	lowerWatermark, previousHolds := min(d.state.Watermark, right.Watermark), mvcc.MakeHolds(slices.Concat(d.holds, rightHolds))
 	d.replaceHolds(rightHolds, leftSpan)
 	d.state.SafePointVersion = max(d.state.SafePointVersion, right.SafePointVersion)
+	// safeguard: S2-merge-carries-watermark
 	d.state.Watermark = max(d.state.Watermark, right.Watermark)
 	d.view.watermark.Store(d.state.Watermark)
 	// One tenant can have keys on both sides of the boundary, and so two fences.
@@ -79,11 +86,13 @@ func (d *shardData) absorb(leftSpan keyspace.Span, right *wire.ShardState, right
 		if isShared(keyspace.TenantID(fence.TenantId)) {
 			shared = append(shared, fence)
 		} else {
+			// safeguard: S2-merge-carries-fences
 			d.putFence(fence)
 		}
 	}
 	// A fence must be above all of its tenant's writes in the shard. An unfenced side took writes up to the stamp.
 	if len(shared) > 0 {
+		// safeguard: S2-one-sided-fence
 		fence := &wire.Fence{TenantId: shared[0].TenantId, Timestamp: d.state.Stamp}
 		if len(shared) == 2 {
 			fence.Timestamp, fence.DeletedAt = max(shared[0].Timestamp, shared[1].Timestamp), max(shared[0].DeletedAt, shared[1].DeletedAt)

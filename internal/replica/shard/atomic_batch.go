@@ -23,6 +23,7 @@ func (e *evaluator) evaluateSteps(call *Call, p *proposal, timestamp hlc.Timesta
 			return nil, err
 		}
 		if refusal != nil {
+			// safeguard: A1-conditions-before-writes
 			return describeFailedStep(refusal, index, step, timestamp), nil
 		}
 	}
@@ -37,6 +38,7 @@ func (e *evaluator) evaluateSteps(call *Call, p *proposal, timestamp hlc.Timesta
 // addStep is addWrite for a write that may share its timestamp with the previous one.
 func (p *pipeline) addStep(to *proposal, write *pendingWrite) {
 	write.mutation.ContinuesTransaction = len(to.writes) > 0 && to.writes[len(to.writes)-1].mutation.Timestamp == write.mutation.Timestamp
+	// safeguard: A1-pending-keys
 	p.addWrite(to, write)
 }
 
@@ -63,6 +65,7 @@ func (e *evaluator) evaluateAtomicBatch(call *Call, p *proposal, timestamp hlc.T
 		return err
 	}
 	p.addResult(call, response)
+	// safeguard: A1-retry-record
 	record := &pendingWrite{mutation: wire.Mutation{
 		TenantId: request.TenantId, Key: request.Key, Timestamp: uint64(timestamp), RequestId: request.RequestId, RecordRetry: true,
 	}}

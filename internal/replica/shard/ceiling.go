@@ -33,6 +33,7 @@ func (s *stamper) getTimestampLimit() hlc.Timestamp {
 
 // getTimeUntilPlausible returns how long a client's timestamp remains too far in the future (T7).
 func (s *stamper) getTimeUntilPlausible(timestamp hlc.Timestamp) time.Duration {
+	// safeguard: T7-future-timestamp
 	if timestamp <= s.leader.HighWater {
 		return 0
 	}
@@ -57,8 +58,10 @@ func (s *stamper) acquire(call *Call, given, timestamp hlc.Timestamp) bool {
 		}
 		return false
 	}
+	// safeguard: ceiling-check
 	isBlocked := timestamp > s.getTimestampLimit()
 	// A demand never falls, so it must not come from a clock that no majority has recently accepted.
+	// safeguard: fix-unverified-demand
 	if !isBlocked || s.state.Shard.HasQuorum(s.member.AgreesWithClock) {
 		s.host.DemandCeiling(timestamp, isBlocked)
 	}
@@ -72,6 +75,7 @@ func (s *stamper) acquire(call *Call, given, timestamp hlc.Timestamp) bool {
 
 // issueTimestamp stamps a write (T1).
 func (s *stamper) issueTimestamp(call *Call) (hlc.Timestamp, bool) {
+	// safeguard: session-timestamp
 	after := hlc.Timestamp(max(call.Request.After, call.Request.FirstAttempt))
 	timestamp := max(s.readClockFor(call), s.leader.HighWater+1, after+1)
 	return timestamp, s.acquire(call, after, timestamp)

@@ -16,6 +16,7 @@ import (
 func (e *evaluator) answerDuplicate(call *Call) (*wire.Response, error) {
 	record, isFound, err := e.findEarlierAttempt(call)
 	// At or below the watermark, the sweep may or may not have removed the record and its version (G5).
+	// safeguard: G5-retry-record-expiry
 	if err != nil || !isFound || record.Timestamp <= hlc.Timestamp(e.state.Watermark) {
 		return nil, err
 	}
@@ -26,6 +27,7 @@ func (e *evaluator) answerDuplicate(call *Call) (*wire.Response, error) {
 	switch isRepeat, err := e.hasSameContent(call, record); {
 	case err != nil:
 		return nil, err
+		// safeguard: T11-reused-key
 	case !isRepeat:
 		response = wire.Refusef(wire.Code_CODE_INVALID_ARGUMENT,
 			"the idempotency key was already used on this key at timestamp %s, for another operation, value or condition; each write needs its own",
@@ -42,6 +44,7 @@ func (e *evaluator) answerDuplicate(call *Call) (*wire.Response, error) {
 func (e *evaluator) findEarlierAttempt(call *Call) (mvcc.RetryRecord, bool, error) {
 	request := call.Request
 	// Any other attempt is a retry, and was stamped above FirstAttempt. Without such a retry there is nothing to read.
+	// safeguard: retry-deduplication
 	if request.IsFirstAttempt && hlc.Timestamp(request.FirstAttempt) >= e.retryHighWater {
 		return mvcc.RetryRecord{}, false, nil
 	}

@@ -46,6 +46,7 @@ func evaluateCondition(condition wire.Condition, expected uint64, current hlc.Ti
 
 // findCurrentVersion returns the timestamp of key's value, or 0 if it has none.
 func (e *evaluator) findCurrentVersion(tenant keyspace.TenantID, key []byte) (hlc.Timestamp, error) {
+	// safeguard: T12-pending-condition
 	for write := range e.pending.visitWrites(tenant, key) {
 		switch write.mutation.Kind {
 		case wire.MutationKind_MUTATION_KIND_PUT:

@@ -37,6 +37,7 @@ func (read Read) Execute(reader *mvcc.Reader) error {
 		response = wire.ErrorResponse(err)
 	case !read.view.IsValid():
 		response = &wire.Response{Code: wire.Code_CODE_REDIRECT}
+		// safeguard: watermark-recheck
 	case read.isRefused():
 		response = read.describeWatermark(read.view.watermark.Load(), read.view.getHolds())
 	default:

@@ -89,11 +89,13 @@ func (l *leadership) admitToGroup(call *Call, timestamp hlc.Timestamp) bool {
 	}
 	start := keyspace.MakeKey(call.tenant(), prefix)
 	isOversized := l.groups.oversized[string(start)]
+	// safeguard: A3-group-limit
 	if isOversized && putBytes > 0 && !call.Request.IgnoresGroupLimit {
 		call.Finish(wire.Refusef(wire.Code_CODE_LIMIT_EXCEEDED,
 			"key group %.128q is above its limit of %d bytes, and refuses puts until some of its keys are deleted", prefix, keyspace.MaxGroupBytes))
 		return false
 	}
+	// safeguard: A3-measurement-after-delete
 	if needsMeasurement || isOversized {
 		l.groups.enqueue(start, l.lastSequence+1)
 	}

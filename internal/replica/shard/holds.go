@@ -14,6 +14,7 @@ import (
 )
 
 func (l *leadership) hasPendingWatermark() bool {
+	// safeguard: fix-busy-merge
 	return slices.ContainsFunc(l.proposals, func(p *proposal) bool { return p.command.Watermark != 0 })
 }
 
@@ -21,6 +22,7 @@ func (l *leadership) hasPendingWatermark() bool {
 // It returns nil if the host's safe point is older than minVersion. No other change may be pending.
 func (d *shardData) planHoldChange(span keyspace.Span, watermark hlc.Timestamp, minVersion uint64) *wire.HoldChange {
 	holds, version := d.host.ListHolds(span)
+	// safeguard: G2-hold-version
 	if version < minVersion {
 		return nil
 	}
@@ -69,6 +71,7 @@ func (d *shardData) replaceHolds(holds mvcc.Holds, span keyspace.Span) {
 
 // isPurgeable reports whether neither watermark nor holds permit a read of fence's tenant before its deletion (N4).
 func isPurgeable(fence *wire.Fence, watermark uint64, holds mvcc.Holds) bool {
+	// safeguard: N4-purge-respects-holds
 	return isDeletedAt(fence, watermark) && (len(holds) == 0 || !isTenantHeld(fence, holds))
 }
 
@@ -127,6 +130,7 @@ func (read Read) isHeld(watermark hlc.Timestamp, holds mvcc.Holds) bool {
 	isPermitted := func(timestamp hlc.Timestamp) bool {
 		return timestamp >= watermark || holds.Covers(read.Call.tenant(), timestamp)
 	}
+	// safeguard: G4-both-timestamps-held
 	return read.Call.Request.Operation != wire.Operation_OPERATION_CHECKSUM && isPermitted(read.Timestamp) && isPermitted(hlc.Timestamp(read.getOldestTimestamp()))
 }
 
@@ -142,6 +146,8 @@ func (read Read) isRefused() bool {
 // isPermittedEverywhere reports whether the host knows that no replica of the shard refuses read (T10).
 // Only the tenant's own snapshots count, because the shard may have split from the other tenants.
 func (d *shardData) isPermittedEverywhere(read Read) bool {
+	// safeguard: G2-follower-bound-by-tenant
 	bound, holds := d.host.GetWatermarkBound(keyspace.TenantSpan(read.Call.tenant()))
+	// safeguard: G2-follower-hold
 	return hlc.Timestamp(read.getOldestTimestamp()) >= bound || read.isHeld(bound, holds)
 }

@@ -25,12 +25,15 @@ func checkCommand(command *wire.Command, isConfChange bool, state *wire.ShardSta
 	switch stamp := max(state.Stamp, command.Stamp); {
 	case (command.Fence != nil && hasUnknownFields(command.Fence)) || (next != nil && (hasUnknownFields(command.Reshape) || hasUnknownFields(next))):
 		return errors.New("the command's fence, reshape or descriptor has a field that this build does not know")
+		// safeguard: apply-unknown-field
 	case hasUnknownFields(command):
 		return errors.New("the command has a field that this build does not know")
 	case isConfChange != (command.NewDescriptor != nil):
 		return errors.New("the entry's type and its command disagree on whether the members change")
+		// safeguard: apply-watermark
 	case command.Watermark > stamp || command.Fence.GetTimestamp() > stamp:
 		return fmt.Errorf("watermark %d or fence timestamp %d is above the stamp %d (G2, N2)", command.Watermark, command.Fence.GetTimestamp(), stamp)
+		// safeguard: apply-frozen-shard
 	case state.Merge.IsFrozen() && (len(command.Mutations) > 0 || command.Fence != nil):
 		return errors.New("the command writes to a frozen shard (S2)")
 	case next == nil || command.Generation != generation:
@@ -48,12 +51,16 @@ func checkCommand(command *wire.Command, isConfChange bool, state *wire.ShardSta
 func (d *shardData) checkMutation(mutation *wire.Mutation, ceiling uint64) error {
 	tenant, stamp := keyspace.TenantID(mutation.TenantId), d.state.Stamp
 	switch isOrdered := mutation.Timestamp > stamp || (mutation.ContinuesTransaction && mutation.Timestamp == stamp); {
+	// safeguard: apply-unknown-kind
 	case mutation.Kind < wire.MutationKind_MUTATION_KIND_PUT || mutation.Kind > wire.MutationKind_MUTATION_KIND_BATCH_RESULT || hasUnknownFields(mutation):
 		return fmt.Errorf("a mutation of kind %d has a kind or a field that this build does not know", mutation.Kind)
+		// safeguard: apply-timestamp-order, ceiling-check
 	case !isOrdered || mutation.Timestamp > ceiling:
 		return fmt.Errorf("timestamp %d is not above the applied stamp %d and at most the ceiling %d", mutation.Timestamp, stamp, ceiling)
+		// safeguard: apply-span
 	case !d.view.Span.Contains(tenant, mutation.Key):
 		return fmt.Errorf("the write at timestamp %d is outside the shard's span (S1)", mutation.Timestamp)
+		// safeguard: apply-fence, tenant-fence
 	case d.fences[tenant] != nil:
 		return fmt.Errorf("the write at timestamp %d follows the fence of tenant %d (N2)", mutation.Timestamp, tenant)
 	}

@@ -143,5 +143,6 @@ func (r *Replica) proposeFloor() {
 // until it is applied, and while frozen. The entry carries highWater, so whichever shard owns a
 // key afterwards starts above every timestamp that was used for it (S1, S2).
 func (r *Replica) isPaused() bool {
+	// safeguard: S1-pause-during-split
 	return r.state.Merge.IsFrozen() || slices.ContainsFunc(r.leader.proposals, func(p *proposal) bool { return p.command.Reshape != nil })
 }

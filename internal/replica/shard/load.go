@@ -28,6 +28,7 @@ func (l *load) record(call *Call) {
 	if l.requestCount.Add(1)%SampleInterval != 0 {
 		return
 	}
+	// safeguard: A2-load-split
 	key := keyspace.MakeKey(call.tenant(), call.Request.Key).AlignToGroup() // A sample may become a split key (A2).
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

@@ -80,6 +80,7 @@ func (r *Replica) ObserveLock(locked *Status, generation uint64) MergeOutcome {
 	case r.state.Shard.Generation > generation:
 		return MergeOutcome{IsAborted: true}
 	case r.state.Shard.Generation < generation:
+		// safeguard: S2-seal-names-its-lock
 	case merge.IsFrozen() && (merge.Partner.ID() != left.ID() || merge.Partner.Generation != left.Generation):
 		// The freeze answers another lock. This replica may be left over from a merge that its node skipped by a snapshot.
 		return MergeOutcome{IsAborted: true}
@@ -90,6 +91,7 @@ func (r *Replica) ObserveLock(locked *Status, generation uint64) MergeOutcome {
 			r.merge.isFlushing = true
 			r.host.FlushEngine(r)
 		}
+		// safeguard: fix-overlapping-merges
 	case merge != nil:
 		// This shard is locked for its own right neighbour. That merge ends by raising the generation.
 	case r.mayProposeReshape() && !r.leader.hasPendingWatermark():
@@ -103,14 +105,17 @@ func (r *Replica) ObserveLock(locked *Status, generation uint64) MergeOutcome {
 func (r *reshaper) proposeFreeze(left *Status) {
 	span, own := keyspace.Span{Start: left.Descriptor.StartKey, End: r.state.Shard.EndKey}, hlc.Timestamp(r.state.Watermark)
 	watermark := max(own, left.Watermark)
+	// safeguard: S2-merge-respects-snapshots
 	isPermitted := own == left.Watermark || watermark <= r.host.GetWatermarkLimit(span)
 	change := r.planHoldChange(span, watermark, max(r.state.SafePointVersion, left.SafePointVersion))
 	needsChange := own != left.Watermark || len(r.holds)+len(*left.Holds) > 0
+	// safeguard: S2-merge-drops-no-hold, fix-overlapping-merges
 	if !isPermitted || (needsChange && change == nil) || r.wouldMergeDropHold(left, span) {
 		r.proposeMergeEnd()
 		return
 	}
 	freeze := &wire.Reshape{Shard: r.state.Shard, Merge: &wire.Merge{Phase: wire.MergePhase_MERGE_PHASE_FROZEN, Partner: left.Descriptor}}
+	// safeguard: S2-merge-adds-holds
 	r.leader.propose(&proposal{command: wire.Command{Generation: r.state.Shard.Generation, Reshape: freeze, HoldChange: change}})
 }
 
@@ -135,6 +140,7 @@ func (r *Replica) decideMerge() {
 		}
 	}
 	switch {
+	// safeguard: S2-seal-needs-every-replica
 	case flushedCount == len(r.state.Shard.Replicas):
 		r.leader.reshaper.proposeMergePhase(wire.MergePhase_MERGE_PHASE_SEALED, merge.Partner)
 	case r.now()-r.merge.waitingSince >= r.getFreezeTimeout():
@@ -189,6 +195,7 @@ func (r *Replica) ObserveMergeOutcome(generation uint64, outcome MergeOutcome) {
 	case outcome.Sealed != nil:
 		right, merged := outcome.Sealed.State, r.cloneForChange()
 		merged.EndKey, merged.Generation = right.Shard.EndKey, max(generation, right.Shard.Generation)+1
+		// safeguard: S2-merge-carries-high-water
 		r.leader.HighWater = max(r.leader.HighWater, hlc.Timestamp(right.Stamp)) + 1
 		r.leader.reshaper.proposeReshape(&wire.Reshape{Shard: merged, Absorbed: right, AbsorbedFences: outcome.Sealed.Fences, AbsorbedHolds: outcome.Sealed.Holds.Encode()})
 	}

@@ -73,6 +73,7 @@ func (l *leadership) confirmReads(states []raft.ReadState) {
 // admitReads runs only while the engine holds everything that state describes.
 func (r *Replica) admitReads() {
 	l := r.leader
+	// safeguard: T5-no-read-after-release
 	if !l.isServing() || !r.host.Conditions().IsClockHealthy() || r.isPaused() {
 		return
 	}
@@ -96,12 +97,15 @@ func (r *Replica) admitRead(call *Call) {
 	given, timestamp := hlc.Timestamp(request.At), hlc.Timestamp(request.At)
 	if request.At == 0 {
 		given = hlc.Timestamp(request.After)
+		// safeguard: session-timestamp
 		timestamp = max(l.stamper.readClockFor(call), l.HighWater, given+1)
 	}
+	// safeguard: T3-read-raises-high-water
 	if !l.stamper.acquire(call, given, timestamp) {
 		return
 	}
 	read := r.newRead(call, timestamp)
+	// safeguard: pending-write-wait
 	if awaited := r.findAwaitedProposal(&read); awaited != nil {
 		awaited.reads = append(awaited.reads, read)
 	} else {
@@ -131,6 +135,7 @@ func (r *Replica) findAwaitedProposal(read *Read) *proposal {
 	for write := range l.visitWrites(read.Call.tenant(), request.Key) {
 		switch written := hlc.Timestamp(write.mutation.Timestamp); {
 		case written > read.Timestamp:
+			// safeguard: fix-read-below-old-write
 		case request.At == 0 && written-1 > hlc.Timestamp(request.After) && l.HasAppliedCommitIndex() &&
 			written >= r.readClock().Add(-maxReadRewind):
 			// The write was not committed when the read began, so the read may precede it.
@@ -154,6 +159,7 @@ func (r *Replica) submitReplicaRead(call *Call) {
 	isChecksum := call.Request.Operation == wire.Operation_OPERATION_CHECKSUM
 	// Only a leader with a lease knows the shard's watermark; others need a bound on it, above or below.
 	// A checksum is about this replica alone.
+	// safeguard: G2-follower-watermark
 	knowsWatermark := isChecksum || read.isRefused() || r.isPermittedEverywhere(read) || (r.leader.isServing() && r.leader.HasLease())
 	if call.Request.Operation == wire.Operation_OPERATION_HISTORY && !read.isRefused() {
 		// A history also depends on the watermark's value.
@@ -164,6 +170,7 @@ func (r *Replica) submitReplicaRead(call *Call) {
 		}
 	}
 	switch at := call.Request.At; {
+	// safeguard: T10-follower-stamp, S2-frozen-follower
 	case at <= r.state.Stamp && !r.view.IsFrozen && knowsWatermark:
 		r.startRead(read)
 	case r.leader != nil:
@@ -189,10 +196,12 @@ func (r *Replica) startRead(read Read) {
 	case operation == wire.Operation_OPERATION_READ_TIMESTAMP:
 		call.Finish(&wire.Response{Timestamp: uint64(read.Timestamp), Watermark: r.state.Watermark, Route: r.makeRoute()})
 	// The fence precedes the watermark, which does not apply to a successor of the same name (N3).
+	// safeguard: N3-fence-on-reads, N3-fence-before-watermark
 	case fence != nil && fence.Timestamp <= uint64(read.Timestamp) && !call.Request.Resolved && operation != wire.Operation_OPERATION_CHECKSUM:
 		call.Finish(describeFence(fence))
 	case fence != nil && hasEmptyLifetime(fence) && operation != wire.Operation_OPERATION_CHECKSUM:
 		call.Finish(describeFence(fence))
+		// safeguard: watermark-check
 	case read.isRefused():
 		call.Finish(read.describeWatermark(read.view.watermark.Load(), read.view.getHolds()))
 	case r.leader != nil && r.cleanup.precedesDueWatermark(read):

@@ -43,6 +43,7 @@ func Open(config *Config, host Host, stored mvcc.StoredShard, log *raftlog.Group
 // IsRemoved reports whether the host must now close and destroy the replica. One that learns of its
 // removal from outside first applies what is committed: a split among that keeps the right half's keys.
 func (r *Replica) IsRemoved() bool {
+	// safeguard: S1-replay-before-removal
 	return r.state.Shard.HasRemoved(r.Member.ID()) || (r.Member.IsRemovalKnown() && !r.Member.HasUnappliedEntries())
 }
 

@@ -38,6 +38,7 @@ func (d *shardData) getSplitOffEstablishment() Establishment {
 }
 
 func (d *shardData) awaitsSplitOffShard() bool {
+	// safeguard: S1-wait-for-right-half
 	return d.getSplitOffEstablishment() != EstablishmentComplete
 }
 
@@ -57,6 +58,7 @@ func (r *reshaper) handOverIfNeighbourIsMissing() {
 	awaitsSplit := r.getSplitOffEstablishment() == EstablishmentUnknown && slices.ContainsFunc(r.leader.writes, dependsOnSplitOffShard)
 	merge := r.state.Merge
 	awaitsMerge := merge != nil && !merge.IsFrozen() && r.host.GetEstablishment(merge.Partner.ID()) == EstablishmentUnknown
+	// safeguard: S1-handoff-for-split, S2-handoff-for-merge
 	if r.leader.isServing() && (awaitsSplit || awaitsMerge) {
 		r.leader.HandOverIfPossible("its node has no replica of the right neighbour that it waits for")
 	}

@@ -15,6 +15,7 @@ func (r *Replica) Submit(call *Call) {
 	switch {
 	case !r.holdsKey(call):
 		r.host.Redirect(call)
+		// safeguard: R3-follower-read
 	case isReplicaRead(call.Request) && r.Member.IsConfirmed():
 		r.submitReplicaRead(call)
 	case r.leader != nil:
@@ -28,6 +29,7 @@ func (r *Replica) submitToLeader(call *Call) {
 	l := r.leader
 	r.load.record(call)
 	switch request := call.Request; {
+	// safeguard: T8-quorum-by-default
 	case isRead(request.Operation) && (request.At != 0 || request.AllowLease) && l.HasLease():
 		l.admissible = append(l.admissible, call)
 	case isRead(request.Operation):

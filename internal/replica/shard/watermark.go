@@ -82,5 +82,6 @@ func (c *cleanup) hasEndedHold() bool {
 			c.endedHoldVersion = c.comparedVersion
 		}
 	}
+	// safeguard: G6-idle-shard-releases
 	return c.endedHoldVersion > c.state.SafePointVersion
 }

@@ -94,6 +94,7 @@ func isDescriptorChange(operation wire.Operation) bool {
 
 func (r *Replica) evaluateDescriptorChange(call *Call, p *proposal) {
 	err := keyspace.MakeKey(call.tenant(), call.Request.Key).CheckBoundary()
+	// safeguard: A2-split-request
 	if err != nil && call.Request.Operation == wire.Operation_OPERATION_SPLIT {
 		call.Finish(wire.Refusef(wire.Code_CODE_INVALID_ARGUMENT, "%v", err))
 	} else if problem := r.leader.reshaper.evaluateChange(call, p); problem != "" {
@@ -111,6 +112,7 @@ func (r *Replica) evaluateWrite(call *Call, p *proposal, timestamp hlc.Timestamp
 	switch {
 	case err != nil:
 		return err
+		// safeguard: N3-fence-before-duplicate
 	case fence != nil && request.ChecksFenceFirst:
 		p.addResult(call, describeFence(fence))
 		return nil
@@ -120,6 +122,7 @@ func (r *Replica) evaluateWrite(call *Call, p *proposal, timestamp hlc.Timestamp
 	case request.FirstAttempt < r.state.Watermark:
 		call.Finish(&wire.Response{Code: wire.Code_CODE_STALE_ATTEMPT, Timestamp: uint64(timestamp)})
 		return nil
+		// safeguard: tenant-fence
 	case fence != nil:
 		p.addResult(call, describeFence(fence))
 		return nil

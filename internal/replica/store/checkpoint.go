@@ -101,17 +101,21 @@ func (c *checkpointer) update(hasSilentPeer bool) error {
 	case !hasSilentPeer:
 	case isInherited || (len(stored.Spans) > 0 && c.isInheritedInUse()):
 		// The stable sort keeps the stored run of each peer.
+		// safeguard: R4-stored-runs
 		next.Spans, next.Peers = stored.Spans, slices.Concat(stored.Peers, s.peers.Snapshot().ListLivePeers())
 		slices.SortStableFunc(next.Peers, func(a, b *wire.PeerRun) int { return cmp.Compare(a.NodeId, b.NodeId) })
 		next.Peers = slices.CompactFunc(next.Peers, func(a, b *wire.PeerRun) bool { return a.NodeId == b.NodeId })
 	default:
 		spansVersion = s.confirmations.getSpansVersion()
+		// safeguard: R4-exclusion-before-sync
 		next.Spans, next.Peers = s.confirmations.encodeSpans(), s.peers.ExcludeSilentPeers()
 	}
+	// safeguard: R4-commit-before-readmission
 	c.committed = nil
 	if next.Witness, err = s.syncAllWorkers(); err != nil {
 		return err
 	}
+	// safeguard: R4-commit-before-inheritance
 	if _, err = c.compareAndSwap(stored, next); err != nil {
 		return err
 	}
@@ -136,6 +140,7 @@ func (c *checkpointer) compareAndSwap(expected, next *wire.Checkpoint) (*wire.Ch
 	if err != nil {
 		return nil, err
 	}
+	// safeguard: R4-disk-includes-sync
 	if witness := response.Checkpoint.GetWitness(); !runs.Includes(witness) {
 		return nil, fmt.Errorf("%w: the catalog has seen log sequence number %d, which is not in its history",
 			consensus.ErrRolledBack, witness.Sequence)
@@ -150,6 +155,7 @@ func (c *checkpointer) compareAndSwap(expected, next *wire.Checkpoint) (*wire.Ch
 func (s *Store) syncAllWorkers() (*wire.Witness, error) {
 	for _, w := range s.workers {
 		reached := s.config.Runtime.NewSignal()
+		// safeguard: R4-cycle-before-sync
 		w.post(input{action: reached.Set})
 		if err := reached.Wait(s.ctx); err != nil {
 			return nil, err

@@ -94,6 +94,7 @@ func (c *claims) listOverlapping(span keyspace.Span) []*claim {
 
 // isAwaitedBy reports whether left's replica will absorb the data of frozen claim c when it applies their merge.
 func (c *claim) isAwaitedBy(left *claim) bool {
+	// safeguard: S2-reservation-keeps-keys
 	return c.merge.IsFrozen() && left != nil && left.descriptor.ShardId == c.merge.Partner.ShardId &&
 		(left.isReserved || left.descriptor.Generation <= c.merge.Partner.Generation)
 }
@@ -104,6 +105,7 @@ func (c *claims) isAwaited(id keyspace.ShardID) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	right := c.byShard[id]
+	// safeguard: S2-unclaimed-replica-stays
 	return right == nil || right.isAwaitedBy(c.byShard[keyspace.ShardID(right.merge.GetPartner().GetShardId())])
 }
 

@@ -71,6 +71,7 @@ func (s *Store) loadConfirmations(runs lease.RunHistory) error {
 		c.spans = keyspace.SpanSet{keyspace.FullSpan()}
 	case record == nil:
 	// Any other last run was on another machine, and may have been rolled back.
+	// safeguard: R1-log-sequence, R1-last-run, R1-interrupted-start
 	case uint64(s.startSequence) >= witness.Sequence && runs.Includes(witness) &&
 		slices.Contains([]uint64{witness.BootId, record.BootId}, uint64(runs.GetBoot())):
 		c.spans = wire.DecodeSpans(record.ConfirmedSpans)
@@ -88,12 +89,14 @@ func (s *Store) saveBootRecord(sequence raftlog.Sequence, record *wire.BootRecor
 	if record != nil {
 		return s.config.BootMemory.Save(witness, record)
 	}
+	// safeguard: R1-every-sync
 	return s.config.BootMemory.SaveWitness(witness)
 }
 
 func (w *worker) IsSpanConfirmed(span keyspace.Span) bool { return w.store.confirmations.covers(span) }
 
 func (w *worker) ConfirmSpan(span keyspace.Span, floor hlc.Timestamp) {
+	// safeguard: R1-durable-floor
 	w.store.peers.RaiseFloor(floor)
 	w.store.confirmations.add(span)
 	w.store.syncer.requestRecord()

@@ -23,6 +23,7 @@ func (w *worker) deliver(received envelope) {
 	slot := w.getSlot(received.shard)
 	isAbsent := slot.replica == nil || slot.replica.Member.ID() != to
 	switch {
+	// safeguard: R2-no-earlier-run
 	case received.boot != w.conditions.Peers.GetPeer(received.node).Boot:
 		// This node may have told the sender's next run all that it knows.
 	case isAbsent && message.Control.GetInquiry() != nil:
@@ -30,6 +31,7 @@ func (w *worker) deliver(received envelope) {
 	case slot.isBusy:
 	case to < slot.minReplica:
 		if message.Control.GetRecoveryQuery() != nil {
+			// safeguard: R2-destroyed-answer
 			consensus.AnswerWithoutReplica(w, slot.id, received.node, message, true)
 		}
 	case slot.replica == nil:
@@ -40,6 +42,7 @@ func (w *worker) deliver(received envelope) {
 		w.activate(slot)
 	case !isAbsent && w.admitResponse(slot, received) && w.admitBacklog(slot, received):
 		// A leader's heartbeat commits only entries that this replica has acknowledged.
+		// safeguard: R2-forgotten-acknowledgement
 		if lastIndex, _ := slot.log.LastIndex(); message.Raft.GetType() == raftpb.MsgHeartbeat && message.Raft.GetCommit() > lastIndex {
 			w.Fail(fmt.Errorf("%w: it acknowledged index %d of shard %d, and its log ends at %d",
 				consensus.ErrRolledBack, message.Raft.GetCommit(), slot.id, lastIndex))
@@ -55,6 +58,7 @@ func (w *worker) deliverEarly(slot *slot, received envelope) {
 	now, message := w.conditions.Now.Monotonic, received.message
 	isQuery := message.Control.GetRecoveryQuery() != nil
 	// A log without state may hold acknowledged entries, of a split that will be applied again (S1).
+	// safeguard: R2-log-without-state
 	if isQuery && !w.store.config.Log.HasGroup(raftlog.GroupID{Shard: slot.id, Replica: message.To()}) {
 		consensus.AnswerWithoutReplica(w, slot.id, received.node, message, false)
 		return

@@ -72,6 +72,7 @@ func (h *heartbeats) sendHeartbeats(kind heartbeatKind) {
 	for _, node := range nodes {
 		h.sendHeartbeat(node, kind)
 	}
+	// safeguard: time-sole-voter
 	s.config.Clock.SetSoleVoter(hasSoleVoter)
 	if hasSoleVoter {
 		s.peers.GrantToSelf(s.config.Clock.Read())

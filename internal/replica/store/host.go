@@ -20,6 +20,7 @@ const diskStallTimeout = time.Second
 
 func (s *Store) readConditions() consensus.Conditions {
 	now := s.config.Clock.Read()
+	// safeguard: R1-record-before-acknowledgement, R4-exempts-silent-peer
 	return consensus.Conditions{
 		Peers:          s.peers.Snapshot(),
 		WaitsForLeases: now.Monotonic-s.startedAt < lease.Period,

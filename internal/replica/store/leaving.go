@@ -16,6 +16,7 @@ type leavingState struct {
 }
 
 func (l leavingState) checkSnapshot(descriptor *wire.Descriptor) error {
+	// safeguard: S3-leaving-node
 	if member := descriptor.FindByNode(l.node); member != nil && !member.IsVoter() {
 		return fmt.Errorf("node %d is being decommissioned, and accepts no new replica of shard %d", l.node, descriptor.ShardId)
 	}

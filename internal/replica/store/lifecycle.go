@@ -62,6 +62,7 @@ func (s *Store) loadReplicas(tombstones map[keyspace.ShardID]keyspace.ReplicaID)
 		w := s.findWorker(descriptor.ID())
 		slot := w.getSlot(descriptor.ID())
 		switch {
+		// safeguard: S2-overlap-at-startup
 		case slot.minReplica == mergedTombstone || len(s.claims.listOverlapping(descriptor.Span())) > 0:
 			slot.minReplica = mergedTombstone
 			err = engine.DestroyShard(slot.id, keyspace.Span{}, slot.minReplica)
@@ -149,6 +150,7 @@ func (w *worker) destroyReplica(slot *slot) {
 	slot.minReplica, slot.isBusy = minReplica, true
 	s.tasks.Go(func() {
 		if s.check(s.addRemainders(kept)) && s.check(s.config.Engine.DestroyShard(slot.id, span, minReplica)) {
+			// safeguard: R1-record-before-log-removal
 			s.tombstones.recordDestroyed(raftlog.GroupID{Shard: slot.id, Replica: id}, minReplica)
 			s.claims.release(slot.id)
 			w.post(input{action: func() { slot.isBusy = false }})
@@ -167,6 +169,7 @@ func (s *Store) ObserveDescriptor(descriptor *wire.Descriptor) {
 		w := s.findWorker(id)
 		w.postForReplica(id, func(replica *shard.Replica) {
 			// An unapplied split would give keys to another shard. The caller repeats the observation.
+			// safeguard: S1-replay-before-merged-away, S2-sealed-replica-keeps-keys
 			if slot := w.slots[id]; !s.claims.isAwaited(id) && !replica.Member.HasUnappliedEntries() {
 				slot.minReplica = mergedTombstone
 				w.destroyReplica(slot)

@@ -58,6 +58,7 @@ func (s *syncer) recordTick(now time.Duration) {
 }
 
 func (s *syncer) isDiskSlow(now hlc.Reading) bool {
+	// safeguard: fix-recovered-disk
 	return s.getSyncAge(now) > diskSlowTimeout || now.Monotonic < time.Duration(s.slowUntil.Load())
 }
 

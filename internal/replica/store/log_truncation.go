@@ -66,6 +66,7 @@ func (t *logTruncator) truncateIfDue() error {
 		keepBytes = min(max(t.dataBytes.Load()/keepDivisor, t.keepBytes), keepBytes)
 	}
 	isBlocked, err := t.log.Truncate(func(group raftlog.GroupID) uint64 {
+		// safeguard: S5-truncation-limit
 		limit := (*durableIndexes)[group.Shard]
 		if replica := t.registry.get(group.Shard); replica != nil && waitsForFollowers {
 			limit = min(limit, replica.Member.RetainIndex())

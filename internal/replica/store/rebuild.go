@@ -44,6 +44,7 @@ func (s *Store) ListProgress() (*wire.ReplicaInventory, error) {
 			inventory.Floor, inventory.Replicas = max(inventory.Floor, progress.Stamp+1), append(inventory.Replicas, progress)
 			// No other node can confirm an only voter that has rebooted (R2).
 			if member := slot.replica.Member; slices.Contains(member.GetStatus().Recovery.GetAwaitedNodes(), s.config.Node) {
+				// safeguard: S8-rebooted-only-voter
 				inventory.Excluded = append(inventory.Excluded, &wire.ExcludedReplicas{ShardId: uint64(slot.id), EndReplicaId: uint64(member.ID()) + 1})
 			}
 			return nil
@@ -70,10 +71,12 @@ func (s *Store) describeProgress(slot *slot) *wire.ReplicaProgress {
 		if err == nil {
 			changed, err = shard.DecodeNewDescriptor(entries[0])
 		}
+		// safeguard: S8-tail-after-change
 		if !s.check(err) || changed.HasRemoved(slot.replica.Member.ID()) {
 			break
 		}
 		last.Index, last.Term = entries[0].GetIndex(), entries[0].GetTerm()
+		// safeguard: S8-log-tail
 		progress.HasLogTail, progress.LoggedShard = true, cmp.Or(changed, progress.LoggedShard)
 	}
 	return progress
@@ -94,10 +97,12 @@ func (s *Store) ReplaceSurvivor(survivor *wire.Descriptor, replacement *wire.Reb
 	var states []*wire.ShardState
 	for _, rebuilt := range replacement.Shards {
 		state := consensus.NewState(rebuilt.Shard)
+		// safeguard: S8-watermark
 		state.Stamp, state.Watermark = replacement.Floor, replacement.Floor
 		for _, fence := range rebuilt.Fences {
 			fence.Timestamp = replacement.Floor
 		}
+		// safeguard: S8-fences
 		created, states = append(created, mvcc.StoredShard{State: state, Fences: rebuilt.Fences}), append(states, state)
 	}
 	switch {

@@ -56,6 +56,7 @@ func subtractSpan(spans []*wire.ReplicaProgress, removed keyspace.Span) (rest []
 // describeRemainder returns the data in span as of the slot's replica. It returns nothing while an
 // older build may follow, which would change those keys without their record.
 func (s *Store) describeRemainder(slot *slot, span keyspace.Span) []*wire.ReplicaProgress {
+	// safeguard: keep-remainder, S9-remainder
 	if gate := s.config.VersionGate; slot.replica == nil || gate == nil || !gate.IsActive(clusterversion.Fenced) {
 		return nil
 	}

@@ -76,6 +76,7 @@ func (w *worker) updateClaims() {
 func (w *worker) AbsorbReplica(right *wire.Descriptor) {
 	// A merge is sealed only after every member has flushed the freeze (S2).
 	id := right.ID()
+	// safeguard: absorb-check
 	if own := w.store.claims.get(id); own == nil || !own.merge.IsFrozen() || own.descriptor.Generation != right.Generation {
 		w.Fail(fmt.Errorf("%w: it acknowledged the freeze of shard %d at generation %d, and does not hold it",
 			consensus.ErrRolledBack, id, right.Generation))
@@ -115,6 +116,7 @@ func (w *worker) QueryMergeOutcome(left *shard.Status, right *wire.Descriptor) {
 func (w *worker) FlushEngine(replica *shard.Replica) {
 	s, descriptor := w.store, replica.State().Shard
 	s.tasks.Go(func() {
+		// safeguard: S2-flush-before-seal
 		if s.check(s.config.Engine.FlushUrgently()) {
 			w.postForReplica(descriptor.ID(), func(current *shard.Replica) { current.ReportFlush(descriptor.Generation) })
 		}

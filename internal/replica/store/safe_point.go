@@ -81,6 +81,7 @@ func (p *safePoint) getLimit(span keyspace.Span) hlc.Timestamp {
 		if len(span.End) > 0 && bytes.Compare(hold.start, span.End) >= 0 {
 			break
 		}
+		// safeguard: G1-snapshot-hold
 		limit = min(limit, hold.timestamp)
 	}
 	return limit
@@ -101,6 +102,7 @@ func (p *safePoint) getExactHolds(span keyspace.Span) mvcc.Holds {
 	case p == nil:
 		return nil
 	case span.Contains(keyspace.CatalogTenant, nil):
+		// safeguard: G2-catalog-holds
 		return p.catalogHolds
 	}
 	return p.exactHolds
@@ -141,6 +143,7 @@ func (s *Store) ReadMonotonic() time.Duration { return s.config.Clock.Read().Mon
 // ConfirmSafePoint records that a controller had no newer safe point at askedAt, which is from ReadMonotonic.
 // age is the time from the start of that controller's last commit to its answer.
 func (s *Store) ConfirmSafePoint(askedAt, age time.Duration) {
+	// safeguard: G2-deposed-controller
 	lifetime := safePointLifetime - max(age-safePointAgeAllowance, 0)
 	s.safePoints.confirmedUntil.Store(int64(askedAt + lifetime))
 }

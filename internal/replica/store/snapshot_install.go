@@ -65,6 +65,7 @@ func (w *worker) beginInstallation(state *wire.ShardState, to keyspace.ReplicaID
 		return plan, fmt.Errorf("replica %d of shard %d is removed, or another change of it is in progress", to, slot.id)
 	case slot.replica != nil && !slot.replica.Member.NeedsSnapshot(state):
 		return plan, nil
+		// safeguard: S2-state-only-snapshot
 	case slot.replica != nil && slot.replica.HasDataOf(state):
 		plan.isStateOnly = true
 	case slot.replica != nil && slot.replica.Member.HasUnappliedEntries():
@@ -110,6 +111,7 @@ func (w *worker) commitSkippedSplit(slot *slot, state *wire.ShardState) bool {
 	if slot.replica == nil {
 		return false
 	}
+	// safeguard: S1-split-before-snapshot
 	index := slot.replica.FindUnappliedSplit(state)
 	if index != 0 {
 		w.reopenWithCommit(slot, state, index)

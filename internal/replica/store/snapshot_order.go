@@ -28,6 +28,7 @@ func (s *Store) findRequiredNeighbour(state *wire.ShardState, receiver keyspace.
 // checkRequiredNeighbour accepts a neighbour that was destroyed, because a left half changes only after its right half has committed.
 func (s *Store) checkRequiredNeighbour(header *wire.SnapshotHeader) error {
 	id := keyspace.ShardID(header.RequiredShardId)
+	// safeguard: S1-left-half-first
 	if held := s.claims.get(id); id == 0 || (held != nil && !held.isReserved) || s.registry.wasDestroyed(id) {
 		return nil
 	}

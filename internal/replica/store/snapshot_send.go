@@ -55,6 +55,7 @@ func (s *Store) sendSnapshot(from *shard.Replica, to *wire.Replica) (err error) 
 	}
 	// The replica learned of every exported commit in its present term or an earlier one.
 	state.MinTerm = max(state.MinTerm, from.GetLoggedTerm())
+	// safeguard: S5-snapshot-carries-holds
 	part := &wire.SnapshotPart{TransferId: s.config.Runtime.Uint64(), Header: &wire.SnapshotHeader{
 		State: state, Fences: export.Shard.Fences, Holds: export.Shard.Holds.Encode(), FromReplicaId: uint64(from.Member.ID()), ToReplicaId: to.ReplicaId,
 	}}

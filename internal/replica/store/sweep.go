@@ -76,6 +76,7 @@ func (s *sweeper) sweepBatch(work *replicaSweep) bool {
 // planBatch returns nil once work is complete.
 func (s *sweeper) planBatch(work *replicaSweep) (sweep *mvcc.Sweep, err error) {
 	status := work.status
+	// safeguard: G3-held-version
 	view, holds := status.View, *status.Holds
 	if !work.isIndexSwept {
 		if sweep, err = s.engine.PlanSweep(view.Shard, view.Span, status.Watermark, holds); sweep != nil || err != nil {

@@ -26,6 +26,7 @@ func (t *ticker) tick(interval time.Duration) {
 	s.tickClock()
 	now := s.config.Clock.Read()
 	s.syncer.recordTick(now.Monotonic)
+	// safeguard: fix-own-pause
 	if t.pause.recordTick(now.Monotonic, interval) {
 		for _, node := range s.peers.EndSilentEpochs(now) {
 			if slices.Contains(s.registry.getPeerNodes(), node) { // A node that no longer shares a shard is silent on purpose.

@@ -30,6 +30,7 @@ func (t *tombstones) load(minReplicas map[keyspace.ShardID]keyspace.ReplicaID, r
 	for id, minReplica := range minReplicas {
 		t.raise(id, minReplica)
 	}
+	// safeguard: R1-destroyed-replica
 	if t.sum < recordedSum {
 		return fmt.Errorf("%w: its engine lacks the removal of a replica that its log has recorded", consensus.ErrRolledBack)
 	}

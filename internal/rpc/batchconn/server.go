@@ -50,6 +50,7 @@ func NewHandler(submit SubmitFunction, budget *membudget.Budget, ownerID *uint64
 func newHandler(submit SubmitFunction, budget *membudget.Budget, limits streamLimits) framing.Handler {
 	return func(stream *framing.Stream) error {
 		state := &serverStream{writer: stream, budget: budget, limits: limits, receiverSignal: make(chan struct{}, 1)}
+		// safeguard: fix-stalled-reader
 		defer state.releaseMemory()
 		stream.StartWriter(state.takeResponses)
 		stream.ObserveReads(state.reportProgress)

@@ -119,6 +119,7 @@ func (l *Limiter) admitNew(accepted *Connection) (delay time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	accepted.graceStart = l.readClock()
+	// safeguard: fix-connection-limit
 	if state := &l.classes[Unauthenticated]; state.OpenCount == state.Limit {
 		// Activity does not count here, because it needs no credentials.
 		oldest := findOldest(state.findLargestSet(nil), func(c *Connection) (time.Duration, bool) { return c.getGraceEnd(), true })

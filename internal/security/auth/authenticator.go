@@ -137,7 +137,9 @@ func (a *Authenticator) Run(ctx context.Context) error {
 // readLogCopies reads the log without the catalog's leader. Only a node that starts adds load to the catalog's replicas.
 func (a *Authenticator) readLogCopies(ctx context.Context) {
 	hasReplicaLog := !a.HasTokens() && a.config.ScanApplied != nil && a.readAppliedLog(ctx)
+	// safeguard: revocation-from-peers
 	hasPeerLog := a.replicator.pullFromNeighbors(ctx)
+	// safeguard: revocation-after-restart
 	if (hasReplicaLog || hasPeerLog) && a.revocation.canEnforceRevocations() {
 		a.table.isLoaded.Store(true)
 	}
@@ -145,6 +147,7 @@ func (a *Authenticator) readLogCopies(ctx context.Context) {
 
 // updateIsolation suspends the tokens of a node that has lost the catalog and every neighbor. Such a node is in no shard's majority.
 func (a *Authenticator) updateIsolation() {
+	// safeguard: tokens-on-isolated-node
 	isIsolated := a.replicator.hasLostAllNeighbors() && time.Since(a.GetRefreshTime()) >= isolationTimeout
 	if wasIsolated := a.table.isIsolated.Swap(isIsolated); isIsolated && !wasIsolated {
 		a.config.Logger.Warn("refusing all tokens until another node answers, because no revocation can reach this node")
@@ -286,6 +289,7 @@ func (a *Authenticator) findLoaded(hash tokenHash) *Principal {
 		return nil
 	}
 	principal := a.table.findByHash(hash)
+	// safeguard: revoked-ids-after-restart
 	if principal != nil && a.revocation.isRevokedInStorage(principal.token.Id) && !principal.isRevoked() {
 		return nil
 	}

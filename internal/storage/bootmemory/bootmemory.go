@@ -90,6 +90,7 @@ func (f *File) replaceFile(witness *wire.Witness, record *wire.BootRecord) error
 			return err
 		}
 	}
+	// safeguard: R1-atomic-record
 	temporaryPath := f.path + ".tmp"
 	created, err := f.fileSystem.Create(temporaryPath, vfs.WriteCategoryUnspecified)
 	if err != nil {

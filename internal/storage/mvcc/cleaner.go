@@ -103,6 +103,7 @@ func (c *cleaning) visitPointers(visit func(key []byte, pointer valuefile.Pointe
 		for endCount, isValid := keyCount+keysPerView, iterator.First(); isValid; keyCount, isValid = keyCount+1, iterator.Next() {
 			key := iterator.Key()
 			if keyCount == endCount {
+				// safeguard: cleaner-resumes-scan
 				remaining.start = bytes.Clone(key)
 				return nil
 			}

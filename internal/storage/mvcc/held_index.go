@@ -44,6 +44,7 @@ func isNeverHeld(key []byte) bool {
 // deleteUnlessHeld deletes the entry with key, whose successor has the timestamp newer, unless a hold sees it (G3).
 func (s *Sweep) deleteUnlessHeld(key []byte, valueBytes int, newer hlc.Timestamp) (isHeld bool, err error) {
 	if held := s.findHold(key, newer); held != 0 {
+		// safeguard: G6-release-removes-versions
 		return true, s.deletions.getOpenBatch(s.engine.db).Set(makeHeldKey(s.shard, held, getPrefix(key)), nil, nil)
 	}
 	return false, s.deleteKey(key, valueBytes)
@@ -52,6 +53,7 @@ func (s *Sweep) deleteUnlessHeld(key []byte, valueBytes int, newer hlc.Timestamp
 // findHold returns the highest timestamp of a hold that sees the entry with key, whose successor has the timestamp newer, or 0.
 func (s *Sweep) findHold(key []byte, newer hlc.Timestamp) hlc.Timestamp {
 	if len(s.holds) > 0 && key[0] == tagVersion {
+		// safeguard: G3-safe-point-not-held
 		if held := s.holds.findHighestBelow(keyspace.Key(key[1:]).Tenant(), newer); held >= decodeTimestamp(key) && !isNeverHeld(key) {
 			return held
 		}

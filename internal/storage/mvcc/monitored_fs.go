@@ -50,6 +50,7 @@ func (m monitoredFS) monitorFile(operation, path string, file vfs.File, err erro
 // Create creates nothing after a failure. It then suspends a flush or a compaction, which Pebble would retry at once.
 // It also suspends Pebble's Open, whose error path panics if a compaction still has a file open.
 func (m monitoredFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	// safeguard: S6-no-background-retry
 	if err := m.engine.getFailure(); err != nil {
 		if m.engine.isOpening.Load() || (isTableOrBlobFile(path) && category != vfs.WriteCategoryUnspecified) {
 			m.engine.suspendBackgroundWork()

@@ -117,6 +117,7 @@ func (c *cleaning) runRound(victims []fileUsage, relocationsByFile map[valuefile
 			return err
 		}
 	}
+	// safeguard: cleaner-flush
 	if err := e.Flush(); err != nil {
 		return err
 	}
@@ -149,19 +150,23 @@ func (c *cleaning) copyValues(relocations []relocation, writer *valuefile.Writer
 
 // replacePointers skips the versions that were removed or imported since the scan. Writing one would bring a deleted value back.
 func (e *Engine) replacePointers(relocations []relocation) error {
+	// safeguard: cleaner-excludes-removals
 	e.removalMutex.Lock()
+	// safeguard: cleaner-excludes-removals
 	defer e.removalMutex.Unlock()
 	batch := e.db.NewBatch()
 	var encoded []byte
 	err := e.withIterator(nil, func(iterator *pebble.Iterator) error {
 		for _, next := range relocations {
 			if !iterator.SeekPrefixGE(next.key) || !bytes.Equal(iterator.Key(), next.key) {
+				// safeguard: cleaner-rechecks-pointers
 				if err := iterator.Error(); err != nil {
 					return err
 				}
 				continue
 			}
 			current, err := readPointer(iterator)
+			// safeguard: cleaner-copies-live-values
 			if err == nil && current == next.from {
 				encoded = next.to.AppendTo(encoded[:0])
 				err = batch.Set(next.key, encoded, nil)

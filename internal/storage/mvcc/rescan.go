@@ -82,6 +82,7 @@ func (s *Sweep) rescanRange(iterator *pebble.Iterator, keys keyRange, stamp hlc.
 		}
 		newest = append(newest[:0], iterator.Key()...)
 		walk, isResumed := versionWalk{newer: decodeTimestamp(newest)}, false
+		// safeguard: G3-rescan-tombstone-order
 		if bytes.Compare(newest, keys.start) < 0 {
 			walk.newer, isResumed = decodeTimestamp(keys.start)+1, true
 			iterator.SeekGE(keys.start)
@@ -104,6 +105,7 @@ func (s *Sweep) rescanRange(iterator *pebble.Iterator, keys keyRange, stamp hlc.
 			continue
 		}
 		// An earlier step may have kept a version, even for a hold that has ended since.
+		// safeguard: G3-rescan-held-tombstone
 		if isResumed {
 			walk.hasHeld = iterator.SeekLT(keys.start) && !bytes.Equal(iterator.Key(), newest)
 			if err := iterator.Error(); err != nil {

@@ -67,6 +67,7 @@ func (s *Sweep) planDeletedTenant(iterator *pebble.Iterator, keys keyRange, dele
 			return prefix, nil
 		}
 		// The sweep of a tombstone's own write removes its key.
+		// safeguard: N4-revisit-respects-holds
 		if newest := decodeSuffix(iterator.Key()); newest.kind == kindValue && newest.timestamp < deletedAt && s.findHold(iterator.Key(), deletedAt) == 0 {
 			if err := s.deleteNewestValue(iterator, deletedAt); err != nil {
 				return nil, err
@@ -90,6 +91,7 @@ func (s *Sweep) deleteNewestValue(iterator *pebble.Iterator, deletedAt hlc.Times
 	if err := iterator.Error(); err != nil {
 		return err
 	}
+	// safeguard: N4-tombstone-precedes-held-versions
 	if walk.hasHeld {
 		tombstone := suffix{timestamp: deletedAt, kind: kindDeleted}.appendTo(prefix)
 		if err := s.deletions.getOpenBatch(s.engine.db).Set(tombstone, nil, nil); err != nil {

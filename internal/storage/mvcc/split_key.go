@@ -37,6 +37,7 @@ func (e *Engine) FindSplitKey(span keyspace.Span) (splitKey keyspace.Key, err er
 			}
 			candidate = append(candidate[:0], prefix[1:userKeyOffset]...)
 			if !isTenantBoundary {
+				// safeguard: A2-size-split
 				candidate = keyspace.Key(appendUserKey(candidate, prefix)).AlignToGroup()
 				if previousKey = appendUserKey(previousKey[:0], previous); bytes.HasPrefix(previousKey, candidate.UserKey()) {
 					return // Both keys are in one group (A2).

@@ -157,6 +157,7 @@ func (s *Sweep) planKey(iterator *pebble.Iterator, seekKey []byte, writeCount in
 			return iterator.Error()
 		}
 		if bytes.Compare(iterator.Key(), seekKey) >= 0 {
+			// safeguard: tombstone-order
 			return s.deleteRemainingEntries(iterator)
 		}
 		// The key was written again. The sweep of that write removes this tombstone, which until
@@ -188,6 +189,7 @@ func (s *Sweep) deleteRemainingEntries(iterator *pebble.Iterator) error {
 			return err
 		}
 	}
+	// safeguard: G3-held-tombstone
 	if err := iterator.Error(); err != nil || walk.hasHeld || decodeSuffix(s.key).kind == kindValue {
 		return err
 	}
@@ -217,6 +219,7 @@ func (s *Sweep) Commit(runIfValid func(func()) bool) (versionsRemoved int, err e
 	for _, series := range []*batchSeries{&s.deletions, &s.indexUpdates} {
 		for len(*series) > 0 {
 			s.pace()
+			// safeguard: G4-stale-sweep
 			if e.garbage.find(s.shard) != s.index || s.index.head.Load() != s.head {
 				return s.versionCount, nil
 			}

@@ -21,6 +21,7 @@ func (g *Group) LocateData(entry *raftpb.Entry) valuefile.Location {
 		return valuefile.Location{}
 	}
 	stored := g.getSlot(entry.GetIndex())
+	// safeguard: value-in-synced-frame
 	if stored.term != entry.GetTerm() || stored.getEnd() > position(g.log.syncedPosition.Load()) {
 		return valuefile.Location{}
 	}
@@ -59,6 +60,7 @@ func (l *Log) holdEarlierLinks() (err error) {
 func (l *Log) closeValues(dropped *segment, isRecyclable bool) bool {
 	if dropped.values == nil {
 		dropped.earlierLink.Release()
+		// safeguard: value-in-recovered-segment
 		return l.valueFiles != nil && l.valueFiles.HasEarlierLinks()
 	}
 	return dropped.values.Close(isRecyclable)

@@ -82,10 +82,12 @@ func (s *Store) FreeRetired(keepBytes int64) (pinnedBytes int64, err error) {
 	s.mutex.Lock()
 	oldestPin := s.epoch
 	for epoch := range s.pinCounts {
+		// safeguard: cleaner-waits-for-readers
 		oldestPin = min(oldestPin, epoch)
 	}
 	var freed, deleted []*file
 	s.retired = slices.DeleteFunc(s.retired, func(f *file) bool {
+		// safeguard: cleaner-waits-for-exports
 		isFree := f.retiredEpoch <= oldestPin && f.narrowedPinCount == 0
 		if isFree {
 			freed = append(freed, f)

@@ -64,11 +64,13 @@ func (s *Segment) IsLinked() bool { return s != nil && s.isLinked.Load() }
 func (s *Segment) Close(isRecyclable bool) (isLinked bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	// safeguard: value-in-open-segment
 	s.isClosed = true
 	if s.link != nil {
 		s.link.isRecyclable.Store(isRecyclable)
 		s.link.holdCount.Add(-1)
 	}
+	// safeguard: value-in-linked-segment
 	return s.link != nil
 }
 

@@ -158,6 +158,7 @@ type SealedFile struct {
 func (s *Store) ListSealed() (sealed []SealedFile) {
 	s.mutex.Lock()
 	for _, f := range s.files {
+		// safeguard: cleaner-skips-held-files
 		if f.holdCount.Load() == 0 && f.retiredEpoch == 0 {
 			sealed = append(sealed, SealedFile{f.id, f.size, f.referencedBytes.Load()})
 		}

@@ -43,6 +43,7 @@ func (w *Writer) Append(value []byte) (Pointer, error) {
 			w.unfinished = nil
 			return Pointer{}, err
 		}
+		// safeguard: cleaner-sync
 		w.output = vfs.NewSyncingFile(output, vfs.SyncingFileOptions{BytesPerSync: writebackBytes})
 		w.buffer = bufio.NewWriterSize(w.output, writeBufferBytes)
 	}
@@ -62,6 +63,7 @@ func (w *Writer) Finish() error {
 	}
 	output := w.output
 	w.output = nil
+	// safeguard: cleaner-sync
 	if err := errors.Join(w.buffer.Flush(), output.Sync(), output.Close()); err != nil {
 		return err
 	}

@@ -56,6 +56,7 @@ func openBase(ctx context.Context, job bulk.Job, output *destination) (*incremen
 // checkCatalog establishes that each tenant ID means the same tenant in the base and in the cluster.
 func (b *incrementalBase) checkCatalog(ctx context.Context, job bulk.Job) error {
 	info, err := job.GetCatalogInfo(ctx, b.Timestamp)
+	// safeguard: S7-base-catalog
 	if err == nil && info.Checksum != b.CatalogChecksum {
 		return b.describeDivergence("the catalog")
 	}

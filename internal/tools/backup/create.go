@@ -144,6 +144,7 @@ func copyCluster(ctx context.Context, job bulk.Job, output *destination, base *i
 	if err := writeDataFiles(ctx, job, output, tenants, backup); err != nil {
 		return err
 	}
+	// safeguard: S7-base-keys
 	if base != nil {
 		if err := base.checkTenants(tenants); err != nil {
 			return err

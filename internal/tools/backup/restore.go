@@ -123,6 +123,7 @@ func (s *Source) loadTenants(ctx context.Context, run *restoreRun, names []*wire
 			targets[id] = run.job.Cluster.OpenTenant(client.TenantInfo{ID: id, Name: tenant.Name})
 		}
 		startedAt := client.Timestamp(run.state.GetStartedAt())
+		// safeguard: S7-first-attempt
 		if err := s.loadData(router.WithFirstAttempt(ctx, startedAt), run.job, targets, run.isRepeatable()); err != nil {
 			return err
 		}
@@ -230,6 +231,7 @@ func (s *Source) loadData(ctx context.Context, job bulk.Job, targets map[client.
 	for _, backup := range s.chain {
 		job.Progress.Printf("Writing backup %d, which has %s in all", backup.Number, backup.Totals)
 		template := bulk.Write{PutOption: client.IgnoreGroupLimit()}
+		// safeguard: S7-repeated-writes
 		if isRepeatable {
 			template.IdempotencyKey = fmt.Sprintf("restore %x %d", s.computeID(), backup.Number)
 		}

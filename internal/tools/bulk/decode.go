@@ -45,6 +45,7 @@ func (d *recordDecoder) decodeWrite() (write Write, err error) {
 	var decoded record
 	switch write.Line, err = d.input.DecodeRecord(&decoded); {
 	case errors.Is(err, io.EOF):
+		// safeguard: export-end-marker
 		return write, cmp.Or(d.markers.checkEnded(), err)
 	case err != nil:
 		return write, describeFieldError(err)

@@ -131,8 +131,10 @@ func (c *markerChecker) checkDigits(digits string) error {
 	// An invalid number gives 0 or the maximum, and neither matches.
 	recordCount, _ := strconv.ParseInt(digits[:max(len(digits)-len(expectedChecksum), 0)], 2, 64)
 	switch {
+	// safeguard: export-record-count
 	case recordCount != c.recordCount:
 		return fmt.Errorf("has %d records, but was written with %d", c.recordCount, recordCount)
+		// safeguard: export-record-count
 	case !strings.HasSuffix(digits, expectedChecksum):
 		return errors.New("has a replaced or reordered record")
 	}
