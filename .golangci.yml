@@ -88,10 +88,15 @@ linters:
             - github.com/driftproof/driftproof/internal/wire
         coordination:
           list-mode: lax
-          files: ["!$test", "**/internal/cluster/catalog/*.go", "**/internal/cluster/controller/*.go", "**/internal/cluster/rebuild/*.go", "**/internal/kvclient/*.go"]
+          files: ["!$test", "**/internal/cluster/catalog/*.go", "**/internal/cluster/controller/*.go", "**/internal/cluster/agent/*.go", "**/internal/cluster/placement/*.go",
+            "**/internal/cluster/reporting/*.go", "**/internal/cluster/status/*.go", "**/internal/cluster/rebuild/*.go", "**/internal/kvclient/*.go"]
           deny: *module
           allow:
+            - github.com/driftproof/driftproof/internal/cluster/agent
             - github.com/driftproof/driftproof/internal/cluster/catalog
+            - github.com/driftproof/driftproof/internal/cluster/placement
+            - github.com/driftproof/driftproof/internal/cluster/reporting
+            - github.com/driftproof/driftproof/internal/cluster/status
             - github.com/driftproof/driftproof/internal/replica/lease
             - github.com/driftproof/driftproof/internal/base/clusterversion
             - github.com/driftproof/driftproof/internal/base/hlc
@@ -151,7 +156,9 @@ linters:
           files: ["!$test", "**/internal/cluster/membership/*.go", "**/internal/node/core/*.go"]
           deny: *module
           allow:
+            - github.com/driftproof/driftproof/internal/cluster/agent
             - github.com/driftproof/driftproof/internal/cluster/controller
+            - github.com/driftproof/driftproof/internal/cluster/placement
             - github.com/driftproof/driftproof/internal/base/clusterversion
             - github.com/driftproof/driftproof/internal/base/hlc
             - github.com/driftproof/driftproof/internal/base/keyspace
@@ -169,6 +176,10 @@ linters:
             - github.com/driftproof/driftproof/internal/replica/store
             - github.com/driftproof/driftproof/internal/base/task
             - github.com/driftproof/driftproof/internal/wire
+        below-controller:
+          files: ["!$test", "**/internal/cluster/membership/*.go"]
+          deny:
+            - { pkg: github.com/driftproof/driftproof/internal/cluster/controller, desc: membership runs before a controller exists }
         tools:
           list-mode: lax
           files: ["!$test", "**/internal/tools/bulk/*.go", "**/internal/tools/backup/*.go", "**/internal/testing/workload/*.go", "**/internal/tools/localcluster/*.go"]
@@ -249,7 +260,7 @@ linters:
       - std-error-handling
     rules:
       - linters: [forbidigo]
-        path-except: ^internal/(storage/(bootmemory|datadir|mvcc|raftlog)|replica|cluster/(catalog|health|controller|membership)|kvclient|node/core)/
+        path-except: ^internal/(storage/(bootmemory|datadir|mvcc|raftlog)|replica|cluster/(agent|catalog|controller|health|membership|placement|reporting|status)|kvclient|node/core)/
       - linters: [forbidigo, unparam]
         path: _test\.go$
 

@@ -13,6 +13,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/cluster/catalog"
 	"github.com/driftproof/driftproof/internal/cluster/controller"
+	"github.com/driftproof/driftproof/internal/cluster/placement"
 	"github.com/driftproof/driftproof/internal/replica/lease"
 )
 
@@ -25,9 +26,9 @@ const (
 	DefaultMinLease      = lease.MinLease
 	DefaultMaxClockSkew  = controller.DefaultMaxClockSkew
 	DefaultRepairDelay   = controller.DefaultRepairDelay
-	DefaultSplitSize     = ByteSize(controller.DefaultSplitBytes)
-	DefaultSplitRate     = controller.DefaultSplitRate
-	DefaultMergeDelay    = controller.DefaultMergeDelay
+	DefaultSplitSize     = ByteSize(placement.DefaultSplitBytes)
+	DefaultSplitRate     = placement.DefaultSplitRate
+	DefaultMergeDelay    = placement.DefaultMergeDelay
 	DefaultMemory        = 2 * gibibyte
 )
 

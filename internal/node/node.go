@@ -16,9 +16,9 @@ import (
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/base/pacing"
 	"github.com/driftproof/driftproof/internal/base/task"
-	"github.com/driftproof/driftproof/internal/cluster/controller"
 	"github.com/driftproof/driftproof/internal/cluster/exitnotice"
 	"github.com/driftproof/driftproof/internal/cluster/health"
+	"github.com/driftproof/driftproof/internal/cluster/placement"
 	"github.com/driftproof/driftproof/internal/node/core"
 	"github.com/driftproof/driftproof/internal/rpc/batchconn"
 	"github.com/driftproof/driftproof/internal/rpc/connlimit"
@@ -147,7 +147,7 @@ func (p *process) makeCoreConfig(pool *batchconn.Pool, bootDirectory string) cor
 		MaxClockSkew:      p.config.MaxClockSkew,
 		MinLease:          p.config.MinLease,
 		RepairDelay:       p.config.RepairDelay,
-		Placement:         controller.Policy{SplitBytes: uint64(p.config.SplitSize), SplitRate: float64(p.config.SplitRate), MergeDelay: p.config.MergeDelay},
+		Placement:         placement.Policy{SplitBytes: uint64(p.config.SplitSize), SplitRate: float64(p.config.SplitRate), MergeDelay: p.config.MergeDelay},
 		WorkerCount:       (runtime.GOMAXPROCS(0) + 1) / 2,
 		CacheBytes:        int64(getCacheShare(p.config.Memory)),
 		AdmissionBytes:    int64(getRequestShare(p.config.Memory)),

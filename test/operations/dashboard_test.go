@@ -17,7 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/internal/base/hlc"
-	"github.com/driftproof/driftproof/internal/cluster/controller"
+	clusterstatus "github.com/driftproof/driftproof/internal/cluster/status"
 	"github.com/driftproof/driftproof/internal/server/dashboard"
 	"github.com/driftproof/driftproof/internal/tools/localcluster"
 	"github.com/driftproof/driftproof/internal/tools/localcluster/clustertest"
@@ -124,7 +124,7 @@ func makeLargeStatus() *wire.ClusterStatus {
 	health.LargestShards = []*wire.ShardSummary{{ShardId: 55, LeaderNodeId: 1, SizeBytes: 500 << 20}}
 	health.HotTenants = []*wire.TenantLoad{{TenantId: 8999, Name: strings.Repeat("w", 128), RequestRate: 123_456}}
 	health.LargestTenants = []*wire.TenantLoad{{TenantId: 520, Name: markup, SizeBytes: 200 << 30}}
-	controller.AssessHealth(status)
+	clusterstatus.AssessHealth(status)
 	return status
 }
 
@@ -153,7 +153,7 @@ func TestDashboardWhileTheCatalogWaits(t *testing.T) {
 			NodeId: id, Address: markup, ShardIds: []uint64{1, 77}, Remedy: "Start it", Command: wire.FormatDeclareLostCommand(id),
 		})
 	}
-	controller.AssessHealth(status)
+	clusterstatus.AssessHealth(status)
 	server := httptest.NewServer(dashboard.NewHandler(func(context.Context) (*wire.ClusterStatus, error) { return status, nil }))
 	defer server.Close()
 	runBrowser(t, "waiting", server.URL)

@@ -19,7 +19,7 @@ import (
 	"github.com/driftproof/driftproof/internal/base/task"
 	"github.com/driftproof/driftproof/internal/cluster/catalog"
 	"github.com/driftproof/driftproof/internal/cluster/catalog/catalogtest"
-	"github.com/driftproof/driftproof/internal/cluster/controller"
+	"github.com/driftproof/driftproof/internal/cluster/placement"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -56,7 +56,7 @@ func newFixture(t *testing.T, shardCount int) *fixture {
 	for index := range 3 {
 		nodes = append(nodes, &wire.Node{Address: fmt.Sprint("node-", index+1), DiskToken: fmt.Sprint("token-", index+1), StartCount: 1})
 	}
-	plan, err := controller.PlanBootstrap("cluster", nodes, shardCount, []keyspace.Key{keyspace.MakeKey(1, []byte("m"))})
+	plan, err := placement.PlanBootstrap("cluster", nodes, shardCount, []keyspace.Key{keyspace.MakeKey(1, []byte("m"))})
 	require.NoError(t, err)
 	clock := catalogtest.NewClock()
 	// A router's directory refresh may outlast the test function.

@@ -2,7 +2,6 @@ package controller
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/base/keyspace"
@@ -83,24 +82,4 @@ func (c *cluster) listSilences() *wire.NodeSilences {
 		}
 	}
 	return stored
-}
-
-func (a *Agent) applyAbsentNodes(absent *wire.AbsentNodes) {
-	if absent != nil && a.config.OnAbsentNodes != nil {
-		a.storedLostIDs = absent.LostNodeIds
-		a.config.OnAbsentNodes(absent)
-	}
-}
-
-// listUnstoredLostNodes returns the IDs that this node knows to be lost, and the catalog may not.
-func (a *Agent) listUnstoredLostNodes() (ids []uint64) {
-	if a.config.GetAbsentNodes == nil {
-		return nil
-	}
-	for _, id := range a.config.GetAbsentNodes().GetLostNodeIds() {
-		if _, isStored := slices.BinarySearch(a.storedLostIDs, id); !isStored {
-			ids = append(ids, id)
-		}
-	}
-	return ids
 }

@@ -9,11 +9,13 @@ import (
 	"github.com/driftproof/driftproof/internal/base/hlc"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/cluster/catalog"
+	"github.com/driftproof/driftproof/internal/cluster/placement"
+	"github.com/driftproof/driftproof/internal/cluster/reporting"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // nodeTimeout is the silence after which a node is not live, in a cluster of up to 250 nodes.
-const nodeTimeout = 3 * steadyReportInterval
+const nodeTimeout = 3 * reporting.SteadyInterval
 
 func computeNodeTimeout(reportInterval time.Duration) time.Duration {
 	return max(nodeTimeout, 3*reportInterval)
@@ -24,7 +26,7 @@ func computeNodeTimeout(reportInterval time.Duration) time.Duration {
 type cluster struct {
 	id          string
 	startedAt   time.Time
-	policy      Policy
+	policy      placement.Policy
 	repairDelay time.Duration
 	// tickInterval is the interval between advances of the safe point, and between reports.
 	tickInterval time.Duration
@@ -74,8 +76,8 @@ type nodeEntry struct {
 	mergedAt    time.Time
 	// silentFor and healthyFor grow by planning intervals, so a pause of this process adds nothing.
 	silentFor, healthyFor time.Duration
-	// utilization is the average of estimateUtilization over utilizationPeriod, or 0 for a node that is not live.
-	utilization utilization
+	// utilization is the average of placement.EstimateUtilization over utilizationPeriod, or 0 for a node that is not live.
+	utilization placement.Utilization
 	// isFilling is set from the time that the node is empty, dead or leaving until it has its share of the replicas.
 	isFilling bool
 }
@@ -101,7 +103,7 @@ type storedState struct {
 func newCluster(config Config, stored storedState, now time.Time) *cluster {
 	c := &cluster{
 		id: stored.clusterID, feed: newDirectoryFeed(stored.epoch), policy: config.Policy, repairDelay: config.RepairDelay,
-		tickInterval: min(max(config.GCInterval, minTickInterval), steadyReportInterval),
+		tickInterval: min(max(config.GCInterval, reporting.MinInterval), reporting.SteadyInterval),
 		startedAt:    now, busyUntil: now.Add(busyPeriod),
 		nodesByID: map[keyspace.NodeID]*nodeEntry{}, claims: map[string]addressClaim{},
 		shardsByID: map[keyspace.ShardID]*shardEntry{}, replicaCounts: map[keyspace.NodeID]int{},

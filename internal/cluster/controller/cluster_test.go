@@ -13,6 +13,7 @@ import (
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/cluster/catalog"
 	"github.com/driftproof/driftproof/internal/cluster/catalog/catalogtest"
+	"github.com/driftproof/driftproof/internal/cluster/placement"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -129,21 +130,15 @@ func TestAmendingReportNeedsItsBase(t *testing.T) {
 	requireShardCounts(t, c.getStatus(startTime), 1, 0)
 }
 
-func mergeDescriptors(left, right *wire.Descriptor) *wire.Descriptor {
-	merged := left.CloneVT()
-	merged.EndKey, merged.Generation = right.EndKey, max(left.Generation, right.Generation)+1
-	return merged
-}
-
 func TestGapIsUnavailableAndOrphanGetsItsSuccessor(t *testing.T) {
 	plan := makePlan(t, 1, 1, 1, 1)
 	c, reports := loadPlan(plan, 1), makeReports(plan)
 	sendReports(t, c, startTime, reports...)
-	left, right := splitDescriptor(plan.Shards[1], keyspace.MakeKey(1, nil), 3)
+	left, right := placement.SplitDescriptor(plan.Shards[1], keyspace.MakeKey(1, nil), 3)
 	c.learnRoute(&wire.Route{Shard: left}, startTime)
 	requireShardCounts(t, c.getStatus(startTime), 1, 0)
 	c.learnRoute(&wire.Route{Shard: right}, startTime)
-	merged := mergeDescriptors(left, right)
+	merged := catalogtest.MergeDescriptors(left, right)
 	c.learnRoute(&wire.Route{Shard: merged}, startTime)
 	reports[0].Unconfirmed = []*wire.Descriptor{right}
 	last, _ := sendReports(t, c, startTime, reports[0])
@@ -162,9 +157,9 @@ func TestDirectoryConvergesForAnyOrderOfDescriptors(t *testing.T) {
 			key := keyspace.MakeKey(1, []byte{position})
 			index := slices.IndexFunc(current, func(shard *wire.Descriptor) bool { return shard.Span().Contains(1, key.UserKey()) })
 			if bytes.Equal(current[index].StartKey, key) {
-				current = slices.Replace(current, index-1, index+1, mergeDescriptors(current[index-1], current[index]))
+				current = slices.Replace(current, index-1, index+1, catalogtest.MergeDescriptors(current[index-1], current[index]))
 			} else {
-				left, right := splitDescriptor(current[index], key, uint64(3+step))
+				left, right := placement.SplitDescriptor(current[index], key, uint64(3+step))
 				current = slices.Replace(current, index, index+1, left, right)
 			}
 			history = append(history, current...)

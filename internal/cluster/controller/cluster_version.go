@@ -2,28 +2,12 @@ package controller
 
 import (
 	"context"
-	"fmt"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/base/clusterversion"
 	"github.com/driftproof/driftproof/internal/cluster/catalog"
 	"github.com/driftproof/driftproof/internal/wire"
 )
-
-// selectInitialVersion returns the highest version that every founder supports.
-func selectInitialVersion(founders []*wire.Node) (*wire.ClusterVersion, error) {
-	version := founders[0].Build.GetRange().Maximum
-	for _, node := range founders {
-		version = min(version, node.Build.GetRange().Maximum)
-	}
-	for _, node := range founders {
-		if supported := node.Build.GetRange(); supported.Minimum > version {
-			return nil, fmt.Errorf("the node at %s supports cluster versions %s, but another node supports none above %d",
-				node.Address, supported, version)
-		}
-	}
-	return wire.EncodeClusterVersion(clusterversion.State{Active: version, Required: version}), nil
-}
 
 // startUpgrade refuses while a member is down, because the upgrade could then neither finish nor be undone.
 func (s *session) startUpgrade(ctx context.Context, version clusterversion.Version) error {

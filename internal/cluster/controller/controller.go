@@ -11,6 +11,7 @@ import (
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/base/task"
 	"github.com/driftproof/driftproof/internal/cluster/catalog"
+	"github.com/driftproof/driftproof/internal/cluster/placement"
 	"github.com/driftproof/driftproof/internal/kvclient/router"
 	"github.com/driftproof/driftproof/internal/replica/store"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -31,23 +32,11 @@ const (
 	idlePollInterval = 500 * time.Millisecond
 )
 
-// Store is the part of store.Store that a Controller and an Agent use.
+// Store is the part of store.Store that a Controller uses.
 type Store interface {
-	Admission
-	Stats() store.Stats
 	GetReplica(keyspace.ShardID) (store.ReplicaStatus, bool)
-	ListReplicas() []store.ReplicaStatus
-	SetSafePoint(safePoint hlc.Timestamp, holds []store.Hold, exact store.ExactHolds)
-	HasCaughtUp() bool
 	GetReplication(ctx context.Context, node, voter keyspace.NodeID) (*wire.NodeReplication, error)
 	HasLease(ctx context.Context, id keyspace.ShardID, term uint64) bool
-	ReadMonotonic() time.Duration
-	ConfirmSafePoint(askedAt, age time.Duration)
-	ObserveDescriptor(*wire.Descriptor)
-	SetLeaving(recordVersion uint64, isLeaving bool)
-	GetVacatedVersion() uint64
-	SampleKeys(keyspace.ShardID) []keyspace.Key
-	ClockStatus() (offset time.Duration, healthy bool)
 }
 
 // Config holds a Controller's dependencies and settings. A zero duration selects the default.
@@ -67,7 +56,7 @@ type Config struct {
 	MaxClockSkew time.Duration
 	// RepairDelay is how long a node is not live before its replicas are rebuilt elsewhere.
 	RepairDelay time.Duration
-	Policy      Policy
+	Policy      placement.Policy
 	// ProbeStandalone reports whether the node's --join names no other node. It may block until ctx is done.
 	ProbeStandalone func(ctx context.Context) bool
 	// CheckAddress, if not nil, returns an error to refuse the reports of a process that has a node's ID at address (S10).
@@ -93,7 +82,7 @@ func New(config Config) *Controller {
 	config.GCInterval = cmp.Or(config.GCInterval, DefaultGCInterval)
 	config.MaxClockSkew = cmp.Or(config.MaxClockSkew, DefaultMaxClockSkew)
 	config.RepairDelay = cmp.Or(config.RepairDelay, DefaultRepairDelay)
-	config.Policy = config.Policy.applyDefaults()
+	config.Policy = config.Policy.ApplyDefaults()
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	return &Controller{config: config}
 }

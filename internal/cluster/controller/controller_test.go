@@ -16,6 +16,7 @@ import (
 	"github.com/driftproof/driftproof/internal/base/hlc"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/base/task"
+	"github.com/driftproof/driftproof/internal/cluster/agent"
 	"github.com/driftproof/driftproof/internal/cluster/catalog/catalogtest"
 	"github.com/driftproof/driftproof/internal/kvclient/router"
 	"github.com/driftproof/driftproof/internal/replica/store"
@@ -164,7 +165,7 @@ func (c *testCluster) startNode(node *wire.Node, plan *wire.BootstrapPlan, prede
 	})
 	c.running.Store(node.Address, started)
 	go started.controller.Run(ctx)
-	go NewAgent(AgentConfig{
+	go agent.New(agent.Config{
 		Node: node, Router: nodeRouter, Store: started, Engine: started, Runtime: task.System{}, Logger: logger,
 		RetiredNodes:       func() []keyspace.NodeID { return predecessors },
 		OnRetiredNodeEmpty: func(keyspace.NodeID) { started.isPredecessorEmpty.Store(true) },

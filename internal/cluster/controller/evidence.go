@@ -1,8 +1,5 @@
 package controller
 
-// Reports are up to seconds old, and an operator stops or empties the next node as soon as the status permits it.
-// A status therefore asks every live node after the request has arrived. Concurrent requests share one round.
-
 import (
 	"context"
 	"maps"
@@ -12,6 +9,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/base/task"
+	"github.com/driftproof/driftproof/internal/cluster/reporting"
 	"github.com/driftproof/driftproof/internal/replica/store"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -19,7 +17,7 @@ import (
 const (
 	// leaderRetryInterval separates the requests to the nodes of a shard that is changing its leader.
 	leaderRetryInterval = 50 * time.Millisecond
-	// maxRoundSpacing bounds the time between the starts of two rounds, which is reportSpacing for each node.
+	// maxRoundSpacing bounds the time between the starts of two rounds, which is reporting.Spacing for each node.
 	maxRoundSpacing = time.Second
 )
 
@@ -153,7 +151,7 @@ func (s *session) awaitEvidence(ctx context.Context) (*evidence, error) {
 		}
 		nodes := s.cluster.listLiveNodes(runtime.Now())
 		collector.mutex.Lock()
-		collector.next, collector.nextAt = nil, runtime.Now().Add(min(time.Duration(len(nodes))*reportSpacing, maxRoundSpacing))
+		collector.next, collector.nextAt = nil, runtime.Now().Add(min(time.Duration(len(nodes))*reporting.Spacing, maxRoundSpacing))
 		collector.mutex.Unlock()
 		round.found = s.collectEvidence(nodes)
 		round.finished.Set()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/cluster/catalog/catalogtest"
+	"github.com/driftproof/driftproof/internal/cluster/placement"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -38,7 +39,7 @@ func TestLostVoterBeyondTheReplicationFactorIsMissing(t *testing.T) {
 	require.Len(t, shard.route.Shard.Replicas, 5)
 	require.False(t, c.isUnderReplicated(shard, nil, startTime))
 	c.mergeNode(&wire.NodeRecord{Node: plan.Nodes[4], Retired: true, Lost: true, Version: 1}, startTime)
-	require.Equal(t, 3, getReplicationFactor(keyspace.CatalogShard, c.nodeCount))
+	require.Equal(t, 3, placement.GetReplicationFactor(keyspace.CatalogShard, c.nodeCount))
 	require.True(t, c.isUnderReplicated(shard, nil, startTime))
 }
 
@@ -58,9 +59,9 @@ func TestAnswerWithLongBoundsFitsAMessageAndCountsItsVoters(t *testing.T) {
 	c := loadPlan(plan, 1)
 	sendReports(t, c, startTime, makeReports(plan)...)
 	answer := &wire.NodeReplication{CanGrant: true}
-	for _, replica := range makeReplicasWithLongBounds(true) {
-		replica.Route.Shard.ShardId += 100
-		answer.LedShards = append(answer.LedShards, &wire.ShardReplication{Route: replica.Route})
+	for _, route := range catalogtest.MakeRoutesWithLongBounds() {
+		route.Shard.ShardId += 100
+		answer.LedShards = append(answer.LedShards, &wire.ShardReplication{Route: route})
 	}
 	for _, shard := range c.shards {
 		answer.LedShards = append(answer.LedShards, &wire.ShardReplication{Route: shard.route, CurrentNodeIds: []uint64{1, 2, 3}})

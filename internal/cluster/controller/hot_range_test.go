@@ -1,15 +1,12 @@
 package controller
 
 import (
-	"fmt"
 	"math"
 	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/driftproof/driftproof/internal/base/keyspace"
 )
 
 // runTimedModel returns the longest overload and the copied share of the written bytes, after the warm-up.
@@ -59,7 +56,7 @@ func TestHotRangeIsRelievedWhileAZoneIsDown(t *testing.T) {
 		zoneSize: 4, shardCount: 16, nodeCapacity: 10_000, keyCount: keyCount,
 		computeRateBelow: func(number, _ float64) float64 { return rate * min(1, max(0, number-keyCount/3)/hotKeyCount) },
 	})
-	m.stopZone(m.nodes[0].agent.config.Node.Zone)
+	m.stopZone(m.nodes[0].member.Zone)
 	totals := m.run(DefaultRepairDelay - time.Second)
 	require.NotZero(t, totals.refusedCount)
 	require.Zero(t, totals.copiedBytes, "bytes copied before the repair delay")
@@ -68,37 +65,11 @@ func TestHotRangeIsRelievedWhileAZoneIsDown(t *testing.T) {
 	for _, shard := range m.shards[1:] {
 		zones := map[string]bool{}
 		for _, replica := range shard.route.Shard.Replicas {
-			zones[m.nodes[replica.NodeId-1].agent.config.Node.Zone] = true
+			zones[m.nodes[replica.NodeId-1].member.Zone] = true
 			require.False(t, m.nodes[replica.NodeId-1].isDown && replica.ReplicaId > 3, "a dead node got a new replica")
 		}
 		require.Len(t, zones, 3)
 	}
-}
-
-func TestPartsLocateTheHotRange(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 2))
-	makeKey := func(number int) keyspace.Key { return keyspace.MakeKey(1, fmt.Appendf(nil, "%06d", number)) }
-	measureLoad := func(drawNumber func(index int) int) *shardLoad {
-		samples := make([]keyspace.Key, 256)
-		for index := range samples {
-			samples[index] = makeKey(drawNumber(index))
-		}
-		return &shardLoad{rate: 1000, parts: divideSpan(keyspace.TenantSpan(1), samples, &scriptedEngine{sizes: []uint64{900, 80, 700}})}
-	}
-	narrow := measureLoad(func(index int) int { return 5000 + index%16 })
-	require.Equal(t, makeKey(5000), narrow.findColdEndKey(0))
-	require.Nil(t, narrow.findColdEndKey(900))
-	_, remainder := narrow.divideAt(makeKey(5000))
-	require.Equal(t, makeKey(5015), remainder.findColdEndKey(0))
-	hot, _ := remainder.divideAt(makeKey(5015))
-	require.EqualValues(t, 80, hot.sizeBytes)
-	require.InDelta(t, 1000*15/16, hot.rate, 1)
-	require.Equal(t, makeKey(5007), hot.findMiddleKey())
-
-	drifting := measureLoad(func(index int) int { return []int{random.IntN(1000), 1000 + index}[index%2] })
-	_, newest := drifting.divideAt(makeKey(1127))
-	require.InDelta(t, 500, newest.rate, 1)
-	require.Nil(t, measureLoad(func(index int) int { return index%2*1000 + index }).parts, "the head and the tail of a queue")
 }
 
 func TestHotRangeMovesToNodesWithoutADataShardWhileAZoneIsDown(t *testing.T) {
@@ -107,7 +78,7 @@ func TestHotRangeMovesToNodesWithoutADataShardWhileAZoneIsDown(t *testing.T) {
 		zoneSize: 3, shardCount: 1, nodeCapacity: 10_000, keyCount: keyCount,
 		computeRateBelow: func(number, _ float64) float64 { return rate * min(1, number/keyCount) },
 	})
-	m.stopZone(m.nodes[0].agent.config.Node.Zone)
+	m.stopZone(m.nodes[0].member.Zone)
 	require.NotZero(t, m.run(DefaultRepairDelay+time.Minute).refusedCount)
 	require.Zero(t, m.run(time.Minute).refusedCount)
 	copysets := map[uint64][]uint64{}

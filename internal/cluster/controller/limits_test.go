@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/cluster/agent"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -25,17 +26,17 @@ func (a *fakeAdmission) TakeTenantCounts() map[keyspace.TenantID]uint64 {
 func TestSharesFollowDemand(t *testing.T) {
 	var table limitTable
 	table.observeSettings(&wire.Settings{Version: 1, Limits: []*wire.TenantRate{{TenantId: 1, Rate: 1000}}})
-	now, nodes, limiters := startTime, make([]fakeAdmission, 3), make([]limiter, 3)
+	now, nodes, limiters := startTime, make([]fakeAdmission, 3), make([]agent.Limiter, 3)
 	// computeAdmitted runs the first len(demands) nodes for 10 seconds, and returns the rate that each then admits.
 	computeAdmitted := func(demands ...uint64) (admitted []float64) {
 		for range 10 {
 			now, admitted = now.Add(time.Second), nil
 			for index, demand := range demands {
-				nodes[index].demand, limiters[index].admission = demand, &nodes[index]
+				nodes[index].demand, limiters[index].Admission = demand, &nodes[index]
 				report, response := &wire.NodeReport{Node: &wire.Node{Id: uint64(index + 1)}}, &wire.ReportResponse{}
-				limiters[index].addDemands(report, now)
+				limiters[index].AddDemands(report, now)
 				table.answerReport(report, response, now)
-				limiters[index].applyResponse(response)
+				limiters[index].ApplyResponse(response)
 				admitted = append(admitted, min(float64(demand), nodes[index].shares[1]))
 			}
 		}

@@ -1,11 +1,12 @@
 package controller
 
 import (
-	"maps"
 	"slices"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/cluster/placement"
+	"github.com/driftproof/driftproof/internal/cluster/reporting"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -27,20 +28,20 @@ type placer struct {
 	cluster          *cluster
 	lastInitialShard keyspace.ShardID
 	// The last pass saw plannedNodes. One task uses these.
-	plannedNodes []nodeView
+	plannedNodes []placement.NodeView
 	plannedAt    time.Time
 	// additions holds the time of each request that may be unresolved. The cluster's mutex guards it.
 	additions map[addition]time.Time
 }
 
 // planPass returns the actions to execute, which then count as pending.
-func (p *placer) planPass(now time.Time, elapsed time.Duration) []action {
+func (p *placer) planPass(now time.Time, elapsed time.Duration) []placement.Action {
 	input, isDue := p.preparePass(now, elapsed)
 	if !isDue {
 		return nil
 	}
-	actions := planActions(input)
-	p.recordFilling(input.nodes)
+	actions := placement.PlanActions(input)
+	p.recordFilling(input.Nodes)
 	p.markPending(actions, now)
 	return actions
 }
@@ -50,39 +51,39 @@ func (p *placer) getPlanInterval(now time.Time) time.Duration {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if now.Before(c.busyUntil) {
-		return min(max(busyInterval, time.Duration(len(c.shards))*planSpacing), planInterval)
+		return min(max(reporting.BusyInterval, time.Duration(len(c.shards))*planSpacing), planInterval)
 	}
 	return planInterval
 }
 
-func (p *placer) markPending(actions []action, now time.Time) {
+func (p *placer) markPending(actions []placement.Action, now time.Time) {
 	c := p.cluster
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, planned := range actions {
-		entry := c.shardsByID[planned.descriptor.ID()]
+		entry := c.shardsByID[planned.Descriptor.ID()]
 		if entry == nil {
 			continue
 		}
-		entry.pending, entry.pendingUntil, entry.destination = planned, now.Add(pendingTimeout), planned.destination
-		if planned.startsCooldown {
+		entry.pending, entry.pendingUntil, entry.destination = planned, now.Add(pendingTimeout), planned.Destination
+		if planned.StartsCooldown {
 			entry.movedAt = now
 		}
-		switch planned.operation {
+		switch planned.Operation {
 		case wire.Operation_OPERATION_CHANGE_REPLICAS:
 			if p.additions == nil {
 				p.additions = map[addition]time.Time{}
 			}
-			p.additions[addition{shard: planned.descriptor.ID(), generation: planned.descriptor.Generation, node: planned.add}] = now
+			p.additions[addition{shard: planned.Descriptor.ID(), generation: planned.Descriptor.Generation, node: planned.Add}] = now
 		case wire.Operation_OPERATION_TRANSFER_LEADER:
 			entry.transferredAt = now
 		case wire.Operation_OPERATION_MERGE:
 			// An aborted merge is repeated only after Policy.MergeDelay.
 			entry.activeAt = now
-			if right := c.shardsByID[planned.other]; right != nil {
+			if right := c.shardsByID[planned.Other]; right != nil {
 				right.activeAt = now
 			}
-			for _, replica := range planned.descriptor.Replicas {
+			for _, replica := range planned.Descriptor.Replicas {
 				c.nodesByID[replica.Node()].mergedAt = now
 			}
 		}
@@ -91,7 +92,7 @@ func (p *placer) markPending(actions []action, now time.Time) {
 }
 
 // preparePass adds elapsed to each node's silence or health, and returns the planner's input unless the pass can be skipped.
-func (p *placer) preparePass(now time.Time, elapsed time.Duration) (input planInput, isDue bool) {
+func (p *placer) preparePass(now time.Time, elapsed time.Duration) (input placement.Input, isDue bool) {
 	c := p.cluster
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -99,37 +100,37 @@ func (p *placer) preparePass(now time.Time, elapsed time.Duration) (input planIn
 	for _, entry := range c.nodes {
 		if entry.isLive(now) {
 			entry.healthyFor += elapsed
-			entry.utilization.addSample(estimateUtilization(entry.report.Metrics), min(1, float64(elapsed)/float64(utilizationPeriod)))
+			entry.utilization.AddSample(placement.EstimateUtilization(entry.report.Metrics), min(1, float64(elapsed)/float64(utilizationPeriod)))
 			liveCount++
 		} else {
-			entry.silentFor, entry.healthyFor, entry.utilization = min(entry.silentFor+elapsed, max(c.repairDelay, startTimeout)), 0, utilization{}
+			entry.silentFor, entry.healthyFor, entry.utilization = min(entry.silentFor+elapsed, max(c.repairDelay, startTimeout)), 0, placement.Utilization{}
 		}
 		c.updateInactivity(entry)
 	}
 	nodes := p.buildNodeViews(now)
 	if !c.hasChanged && slices.Equal(nodes, p.plannedNodes) && now.Sub(p.plannedAt) < idlePlanInterval {
-		return planInput{}, false
+		return placement.Input{}, false
 	}
 	var totalRate float64
 	for _, shard := range c.shards {
 		if shard.route.Shard.ID() != keyspace.CatalogShard {
-			totalRate += shard.load.rate
+			totalRate += shard.load.Rate
 		}
 	}
 	c.meanRate = totalRate / float64(max(liveCount, 1))
 	c.hasChanged, p.plannedNodes, p.plannedAt = false, nodes, now
-	measured := maps.Clone(c.nodesByID)
+	measured := make(map[keyspace.NodeID]placement.MeasuredNode, len(nodes))
 	for _, node := range nodes {
-		if node.state == nodeDead {
-			delete(measured, node.id)
+		if entry := c.nodesByID[node.ID]; node.State != placement.NodeDead {
+			measured[node.ID] = placement.MeasuredNode{Metrics: entry.report.GetMetrics(), Utilization: entry.utilization}
 		}
 	}
 	for _, shard := range c.shards {
-		if shard.load.rate > c.policy.getColdRate(c.meanRate) {
+		if shard.load.Rate > c.policy.GetColdRate(c.meanRate) {
 			shard.activeAt = now
 		}
-		shard.history.observeNodes(measureReplicaSet(shard.route.Shard, measured, c.meanRate), now)
-		shard.isPresplit = shard.isPresplit && shard.load.rate < c.policy.getLowLoadRate() && shard.load.sizeBytes <= c.policy.getCheapCopyBytes()
+		shard.history.ObserveNodes(placement.MeasureReplicaSet(shard.route.Shard, measured, c.meanRate), now)
+		shard.isPresplit = shard.isPresplit && shard.load.Rate < c.policy.GetLowLoadRate() && shard.load.SizeBytes <= c.policy.GetCheapCopyBytes()
 		if shard.destination != nil && p.isMoveOver(shard, now) {
 			shard.destination = nil
 		}
@@ -137,12 +138,12 @@ func (p *placer) preparePass(now time.Time, elapsed time.Duration) (input planIn
 	return p.buildInput(nodes, now), true
 }
 
-// recordFilling takes the nodes of a planInput that planActions has updated.
-func (p *placer) recordFilling(nodes []nodeView) {
+// recordFilling takes the nodes of a placement.Input that placement.PlanActions has updated.
+func (p *placer) recordFilling(nodes []placement.NodeView) {
 	p.cluster.mutex.Lock()
 	defer p.cluster.mutex.Unlock()
 	for _, node := range nodes {
-		p.cluster.nodesByID[node.id].isFilling = node.isFilling
+		p.cluster.nodesByID[node.ID].isFilling = node.IsFilling
 	}
 }
 
@@ -151,7 +152,7 @@ func (p *placer) isMoveOver(shard *shardEntry, now time.Time) bool {
 	hasArrived := true
 	for _, id := range shard.destination {
 		view, isVoter := p.buildNodeView(p.cluster.nodesByID[id], now), shard.route.Shard.FindByNode(id).IsVoter()
-		if isRetained := isVoter && view.state == nodeDead; !isRetained && (!view.isActive() || view.isDiskFull) {
+		if isRetained := isVoter && view.State == placement.NodeDead; !isRetained && (!view.IsActive() || view.IsDiskFull) {
 			return true
 		}
 		hasArrived = hasArrived && isVoter

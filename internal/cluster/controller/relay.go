@@ -1,22 +1,18 @@
 package controller
 
-// In a large cluster, nodes report to the catalog's followers, which forward the reports in batches. The leader
-// then gets at most one message from each follower in relayDelay, whatever the node count, and sends each changed
-// route once for a whole batch. A change of leader also causes no search by every node.
-
 import (
 	"context"
 	"sync"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/base/task"
+	"github.com/driftproof/driftproof/internal/cluster/reporting"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
 const (
 	// relayDelay is how long a batch collects reports. After 100 ms without a response, each sender's connection would send a ping.
-	relayDelay      = 65 * time.Millisecond
-	maxBatchReports = 64
+	relayDelay = 65 * time.Millisecond
 )
 
 // relay is a follower's side. The task of a batch's first report sends the batch.
@@ -37,7 +33,7 @@ type relayBatch struct {
 func (r *relay) addReport(runtime task.Runtime, report *wire.NodeReport) (batch *relayBatch, index int) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.open == nil || len(r.open.reports) == maxBatchReports {
+	if r.open == nil || len(r.open.reports) == reporting.MaxBatchSize {
 		r.open = &relayBatch{finished: runtime.NewSignal()}
 	}
 	r.open.reports = append(r.open.reports, report)

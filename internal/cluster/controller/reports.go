@@ -7,19 +7,13 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/cluster/reporting"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
 const (
-	// steadyReportInterval is the interval between a node's reports in a steady cluster of up to 250 nodes.
-	steadyReportInterval = time.Second
-	// busyInterval is the interval between reports and planning passes for busyPeriod after a start, an action or the jump of a high rate.
-	busyInterval = 200 * time.Millisecond
-	busyPeriod   = 3 * time.Second
-	// reportSpacing limits all reports to 250 a second, unless a node's interval would exceed maxReportInterval.
-	// At 1,000 a second, a catalog leader with one core missed its heartbeats: see journal/measurements/fleet.md.
-	reportSpacing     = 4 * time.Millisecond
-	maxReportInterval = 2500 * time.Millisecond
+	// busyPeriod is how long reporting.BusyInterval applies.
+	busyPeriod = 3 * time.Second
 	// handoverReportCount is the number of steady report intervals within which a shard's next leader is expected to report.
 	handoverReportCount = 5
 )
@@ -51,7 +45,7 @@ func (c *cluster) applyReport(report *wire.NodeReport, now time.Time) (*wire.Rep
 	}
 
 	response := &wire.ReportResponse{
-		IntervalMs: uint32(c.getReportInterval(now).Milliseconds()), SplitBytes: c.policy.SplitBytes, SplitRate: c.policy.getSplitRate(c.meanRate),
+		IntervalMs: uint32(c.getReportInterval(now).Milliseconds()), SplitBytes: c.policy.SplitBytes, SplitRate: c.policy.GetSplitRate(c.meanRate),
 	}
 	response.RecordVersion, response.IsLeaving = entry.version, entry.mode == wire.NodeMode_NODE_MODE_DECOMMISSIONED
 	response.Directory, response.DirectoryVersion = c.listDirectoryChanges(report.DirectoryVersion, now)
@@ -123,7 +117,7 @@ func (c *cluster) recordReport(entry *nodeEntry, report *wire.NodeReport, now ti
 		entry.servedTerms[route.Shard.ID()], c.hasChanged = route.Term, true
 		if served.Load != nil && shard.route.Term == route.Term && bytes.Equal(shard.route.Shard.EndKey, route.Shard.EndKey) {
 			shard.recordLoad(served.Load, now, c.policy.TransferCooldown)
-			if shard.history.hasJustJumped() && shard.load.rate > max(c.meanRate, c.policy.BusyRate) {
+			if shard.history.HasJustJumped() && shard.load.Rate > max(c.meanRate, c.policy.BusyRate) {
 				c.busyUntil = now.Add(busyPeriod)
 			}
 		}
@@ -146,18 +140,18 @@ func (s *shardEntry) recordLoad(load *wire.ShardLoad, now time.Time, burstDurati
 		}
 		return key
 	}
-	if !s.load.isEstimate {
-		s.history.observeRate(s.load.rate, load.RequestRate, now, burstDuration)
+	if !s.load.IsEstimate {
+		s.history.ObserveRate(s.load.Rate, load.RequestRate, now, burstDuration)
 	}
-	s.load.parts, s.load.isEstimate = load.Parts, false
+	s.load.Parts, s.load.IsEstimate = load.Parts, false
 	for index, part := range load.Parts {
 		if index > 0 && (validate(part.StartKey) == nil || bytes.Compare(part.StartKey, load.Parts[index-1].StartKey) <= 0) {
-			s.load.parts = nil
+			s.load.Parts = nil
 		}
 	}
-	s.load.rate, s.load.sizeSplitKey, s.load.loadSplitKey = load.RequestRate, validate(load.SizeSplitKey), validate(load.LoadSplitKey)
+	s.load.Rate, s.load.SizeSplitKey, s.load.LoadSplitKey = load.RequestRate, validate(load.SizeSplitKey), validate(load.LoadSplitKey)
 	if load.SizeBytes != nil {
-		s.load.sizeBytes, s.load.hasSize = *load.SizeBytes, true
+		s.load.SizeBytes, s.load.HasSize = *load.SizeBytes, true
 	}
 }
 
@@ -171,18 +165,18 @@ func (c *cluster) isNodeEmpty(id keyspace.NodeID, now time.Time) bool {
 func (c *cluster) getReportInterval(now time.Time) time.Duration {
 	interval := c.tickInterval
 	if now.Before(c.busyUntil) {
-		interval = min(interval, busyInterval)
+		interval = min(interval, reporting.BusyInterval)
 	}
 	return max(interval, c.getMinReportInterval())
 }
 
 func (c *cluster) getMinReportInterval() time.Duration {
-	return min(time.Duration(c.nodeCount)*reportSpacing, maxReportInterval)
+	return min(time.Duration(c.nodeCount)*reporting.Spacing, reporting.MaxInterval)
 }
 
 // getSteadyReportInterval is the longest interval that a node is given at the cluster's present size.
 func (c *cluster) getSteadyReportInterval() time.Duration {
-	return max(steadyReportInterval, c.getMinReportInterval())
+	return max(reporting.SteadyInterval, c.getMinReportInterval())
 }
 
 // listDirectoryChanges returns one page of changes, or nil, and the version that includes it.

@@ -34,7 +34,7 @@ func (s *session) handleRequest(ctx context.Context, request *wire.ControlReques
 		status, err := s.getStatus(ctx, operation.GetStatus.GetIncludeHistory())
 		return &wire.ControlResponse{Status: status}, err
 	case *wire.ControlRequest_GetTenantRate:
-		return &wire.ControlResponse{TenantRate: s.tenants.getRate(operation.GetTenantRate.GetTenantId())}, nil
+		return &wire.ControlResponse{TenantRate: s.tenants.GetRate(operation.GetTenantRate.GetTenantId())}, nil
 	case *wire.ControlRequest_GetSettings:
 		settings, err := s.readSettings(ctx)
 		return &wire.ControlResponse{Settings: settings}, err

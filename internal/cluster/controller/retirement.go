@@ -1,10 +1,5 @@
 package controller
 
-// A node's ID is retired only once no shard can still give it a replica. The descriptors do not show that: a leader
-// may hold a request to add a learner, and completes the move by itself. So a live node must confirm that it is empty
-// and accepts no learner. For any other node, each request that has named it must have been resolved.
-// An earlier controller's requests are unknown, so they count as unresolved until additionTimeout has passed.
-
 import (
 	"context"
 	"fmt"
@@ -13,6 +8,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/base/clusterversion"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/cluster/reporting"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -59,7 +55,7 @@ func (p *placer) listEmptyLeavingNodes(now time.Time) (ids []keyspace.NodeID) {
 func (p *placer) findRetirementWait(entry *nodeEntry, now time.Time) string {
 	isLive := entry.isLive(now)
 	// A node releases a replica only after a flush, so one with a stalled disk cannot confirm.
-	if isLive && entry.getStallDuration() < logStallTimeout && entry.node.Build.GetRange().Maximum >= clusterversion.Fenced {
+	if isLive && entry.getStallDuration() < reporting.LogStallTimeout && entry.node.Build.GetRange().Maximum >= clusterversion.Fenced {
 		if entry.report.VacatedVersion != entry.version {
 			return "waiting for the node to confirm that it is empty"
 		}

@@ -7,6 +7,8 @@ import (
 
 	"github.com/driftproof/driftproof/internal/base/clusterversion"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/cluster/placement"
+	"github.com/driftproof/driftproof/internal/cluster/reporting"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -15,7 +17,7 @@ func TestNodeIsRetiredOnlyOnceItCanReceiveNoReplica(t *testing.T) {
 	c, reports := loadPlan(plan, 1), makeReports(plan)
 	p := newPlacer(c)
 	leaving := &wire.Node{Id: 2, Address: "leaving", DiskToken: "leaving", Build: &wire.Build{MinimumVersion: 2, MaximumVersion: uint32(clusterversion.Fenced)}}
-	p.markPending([]action{{operation: wire.Operation_OPERATION_CHANGE_REPLICAS, descriptor: plan.Shards[1], add: 2, remove: 1}}, startTime)
+	p.markPending([]placement.Action{{Operation: wire.Operation_OPERATION_CHANGE_REPLICAS, Descriptor: plan.Shards[1], Add: 2, Remove: 1}}, startTime)
 	c.mergeNode(&wire.NodeRecord{Node: leaving, Mode: wire.NodeMode_NODE_MODE_DECOMMISSIONED, Version: 5}, startTime)
 	sendReports(t, c, startTime, reports...)
 	c.nodesByID[2].silentFor = startTimeout
@@ -41,9 +43,9 @@ func TestNodeWithAStalledDiskIsRetiredWithoutItsConfirmation(t *testing.T) {
 	p := newPlacer(c)
 	leaving := &wire.Node{Id: 2, Address: "leaving", DiskToken: "leaving", Build: &wire.Build{MinimumVersion: 2, MaximumVersion: uint32(clusterversion.Fenced)}}
 	c.mergeNode(&wire.NodeRecord{Node: leaving, Mode: wire.NodeMode_NODE_MODE_DECOMMISSIONED, Version: 5}, startTime)
-	sendReports(t, c, startTime, append(makeReports(plan), &wire.NodeReport{Node: leaving, Metrics: &wire.NodeMetrics{StallMs: logStallTimeout.Milliseconds()}})...)
+	sendReports(t, c, startTime, append(makeReports(plan), &wire.NodeReport{Node: leaving, Metrics: &wire.NodeMetrics{StallMs: reporting.LogStallTimeout.Milliseconds()}})...)
 	require.Equal(t, []keyspace.NodeID{2}, p.listEmptyLeavingNodes(startTime))
 
-	p.markPending([]action{{operation: wire.Operation_OPERATION_CHANGE_REPLICAS, descriptor: plan.Shards[1], add: 2, remove: 1}}, startTime)
+	p.markPending([]placement.Action{{Operation: wire.Operation_OPERATION_CHANGE_REPLICAS, Descriptor: plan.Shards[1], Add: 2, Remove: 1}}, startTime)
 	require.Empty(t, p.listEmptyLeavingNodes(startTime), "a request that names the node is unresolved")
 }

@@ -9,12 +9,12 @@ import (
 
 	"github.com/driftproof/driftproof/internal/base/task"
 	"github.com/driftproof/driftproof/internal/cluster/catalog"
+	"github.com/driftproof/driftproof/internal/cluster/reporting"
+	"github.com/driftproof/driftproof/internal/cluster/status"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
 const (
-	// minTickInterval bounds the catalog's write rate however short the GC interval is.
-	minTickInterval = 20 * time.Millisecond
 	// resultExpiryInterval separates the scans for expired results of requests.
 	resultExpiryInterval = time.Minute
 	// advanceTimeout doubles each time that it expires in a session, because the result of an abandoned transaction is not published.
@@ -30,8 +30,8 @@ type session struct {
 	cluster     *cluster
 	placer      placer
 	limits      limitTable
-	monitor     monitor
-	tenants     tenantRanking
+	monitor     status.Monitor
+	tenants     status.TenantRanking
 	tenantNames tenantNameCache
 	// tokenLog is nil until the cluster is large.
 	tokenLog atomic.Pointer[tokenLogSample]
@@ -68,7 +68,7 @@ func startSession(ctx context.Context, config Config, term uint64, timeout *cata
 	}
 	started := &session{config: config, term: term, catalog: acquired, cluster: newCluster(config, stored, config.Runtime.Now()), storedSilences: stored.silences}
 	started.placer = placer{cluster: started.cluster, lastInitialShard: acquired.LastInitialShard()}
-	started.monitor.gcInterval = config.GCInterval
+	started.monitor.GcInterval = config.GCInterval
 	settings, err := started.readSettings(ctx)
 	if err != nil {
 		return nil, err
@@ -91,12 +91,12 @@ func (s *session) run(ctx context.Context) error {
 	group.Go(func() { s.repeatStep(ctx, "resume tenant deletions", tick, s.catalog.ResumeDeletions) })
 	group.Go(func() { s.repeatStep(ctx, "store shard descriptors", tick, s.storeDescriptors) })
 	group.Go(func() { s.repeatStep(ctx, "expire request results", resultExpiryInterval, s.catalog.ExpireResults) })
-	group.Go(func() { s.repeatStep(ctx, "store node silences", steadyReportInterval/2, s.storeSilences) })
+	group.Go(func() { s.repeatStep(ctx, "store node silences", reporting.SteadyInterval/2, s.storeSilences) })
 	group.Go(func() {
-		s.repeatStep(ctx, "finish decommissions and upgrades", steadyReportInterval/2, s.finishCommands)
+		s.repeatStep(ctx, "finish decommissions and upgrades", reporting.SteadyInterval/2, s.finishCommands)
 	})
-	group.Go(func() { s.repeatStep(ctx, "sample the cluster's health", sampleInterval, s.sampleHealth) })
-	group.Go(func() { s.repeatStep(ctx, "read settings and snapshots", sampleInterval, s.refreshRecords) })
+	group.Go(func() { s.repeatStep(ctx, "sample the cluster's health", status.SampleInterval, s.sampleHealth) })
+	group.Go(func() { s.repeatStep(ctx, "read settings and snapshots", status.SampleInterval, s.refreshRecords) })
 	group.Go(func() { s.repeatStep(ctx, "read the token log", tokenLogInterval, s.sampleTokenLog) })
 	group.Go(func() { s.runPlacement(ctx) })
 	return s.catalog.Run(ctx)

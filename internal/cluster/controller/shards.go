@@ -6,26 +6,27 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/cluster/placement"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
 type shardEntry struct {
 	route *wire.Route
 	// load is the last measurement by any leader or, right after a split, an estimate.
-	load shardLoad
+	load placement.ShardLoad
 	// pending is the last action, until its effect is seen or pendingUntil has passed.
-	pending      action
+	pending      placement.Action
 	pendingUntil time.Time
 	// destination is that of the move in progress, or nil. A new controller forgets it, which leaves a valid placement.
 	destination            []keyspace.NodeID
 	movedAt, transferredAt time.Time
 	// activeAt is the last time that the shard was not cold, changed its span or began a merge.
 	activeAt time.Time
-	history  loadHistory
+	history  placement.LoadHistory
 	// isPresplit is set from a split that a client requested until the shard has load or data.
 	isPresplit bool
 	splitAt    time.Time
-	learners   learnerProgress
+	learners   placement.LearnerProgress
 	// handoverUntil is the deadline for a successor's report after the leader has stopped reporting the shard.
 	handoverUntil time.Time
 }
@@ -83,10 +84,10 @@ func (c *cluster) mergeDescriptor(descriptor *wire.Descriptor, now time.Time) *s
 		c.shardsByID[id] = entry
 	}
 	if known := entry.route.Shard; known == nil || !bytes.Equal(known.EndKey, descriptor.EndKey) {
-		entry.load, entry.activeAt = shardLoad{rate: entry.load.rate, sizeBytes: entry.load.sizeBytes, isEstimate: known != nil}, now
+		entry.load, entry.activeAt = placement.ShardLoad{Rate: entry.load.Rate, SizeBytes: entry.load.SizeBytes, IsEstimate: known != nil}, now
 	}
 	entry.route = &wire.Route{Shard: descriptor, LeaderNodeId: entry.route.LeaderNodeId, Term: entry.route.Term}
-	entry.learners.observeDescriptor(descriptor, now)
+	entry.learners.ObserveDescriptor(descriptor, now)
 	c.shards = slices.Replace(c.shards, start, end, entry)
 	c.countReplicas(descriptor, 1)
 	c.descriptorChanges.record(id)
@@ -104,30 +105,22 @@ func (c *cluster) countReplicas(descriptor *wire.Descriptor, change int) {
 	}
 }
 
-func splitDescriptor(parent *wire.Descriptor, key keyspace.Key, id uint64) (left, right *wire.Descriptor) {
-	left = parent.CloneVT()
-	left.Generation++
-	right = left.CloneVT()
-	left.EndKey, right.StartKey, right.ShardId = key, key, id
-	return left, right
-}
-
 // learnSplit records a split that has committed, so that the directory has no gap until the right half reports.
-func (c *cluster) learnSplit(split action, now time.Time) {
+func (c *cluster) learnSplit(split placement.Action, now time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	var load shardLoad
-	if parent := c.shardsByID[split.descriptor.ID()]; parent != nil {
+	var load placement.ShardLoad
+	if parent := c.shardsByID[split.Descriptor.ID()]; parent != nil {
 		load = parent.load
 	}
-	leftHalf, rightHalf := splitDescriptor(split.descriptor, split.splitKey, uint64(split.other))
+	leftHalf, rightHalf := placement.SplitDescriptor(split.Descriptor, split.SplitKey, uint64(split.Other))
 	left, right := c.mergeDescriptor(leftHalf, now), c.mergeDescriptor(rightHalf, now)
 	if left == nil || right == nil {
 		return
 	}
-	left.splitAt, right.splitAt, right.history, right.isPresplit = now, now, left.history, split.isRequested
-	if !left.load.hasSize && !right.load.hasSize {
-		left.load, right.load = load.divideAt(split.splitKey)
+	left.splitAt, right.splitAt, right.history, right.isPresplit = now, now, left.history, split.IsRequested
+	if !left.load.HasSize && !right.load.HasSize {
+		left.load, right.load = load.DivideAt(split.SplitKey)
 	}
 	if right.route.LeaderNodeId == 0 {
 		right.route = &wire.Route{Shard: right.route.Shard, LeaderNodeId: left.route.LeaderNodeId}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/cluster/placement"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -50,7 +51,7 @@ func (s *session) refuseJoin(action string, voter *wire.Node) error {
 
 // isGrowthBlocked reports whether the shard is due to gain voters, but its only one has become standalone since the join. It requires c.mutex.
 func (c *cluster) isGrowthBlocked(descriptor *wire.Descriptor) bool {
-	if len(descriptor.Replicas) != 1 || getReplicationFactor(descriptor.ID(), c.nodeCount) == 1 {
+	if len(descriptor.Replicas) != 1 || placement.GetReplicationFactor(descriptor.ID(), c.nodeCount) == 1 {
 		return false
 	}
 	voter := c.nodesByID[descriptor.Replicas[0].Node()]
@@ -61,7 +62,7 @@ func (c *cluster) isGrowthBlocked(descriptor *wire.Descriptor) bool {
 func (c *cluster) listSoleVoters(joining *wire.Node) (voters []nodeEntry) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if getReplicationFactor(keyspace.CatalogShard, c.nodeCount) > 1 || c.findByToken(joining.DiskToken) != nil {
+	if placement.GetReplicationFactor(keyspace.CatalogShard, c.nodeCount) > 1 || c.findByToken(joining.DiskToken) != nil {
 		return nil
 	}
 	for _, entry := range c.nodes {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/cluster/placement"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -119,7 +120,22 @@ func (c *cluster) getDirectory(includesDataShards bool, now time.Time) (director
 			route = &wire.Route{Shard: route.Shard}
 		}
 		directory.Routes = append(directory.Routes, route)
-		loads = append(loads, &wire.ShardLoad{RequestRate: shard.load.rate, SizeBytes: new(shard.load.sizeBytes)})
+		loads = append(loads, &wire.ShardLoad{RequestRate: shard.load.Rate, SizeBytes: new(shard.load.SizeBytes)})
 	}
 	return directory, loads
+}
+
+// getExpectedVoterCount returns the number of voters that the planner aims at. No shard shrinks below three.
+func (c *cluster) getExpectedVoterCount(descriptor *wire.Descriptor) int {
+	nodeCount := c.nodeCount
+	if descriptor.ID() == keyspace.CatalogShard {
+		zones := placement.ZoneCounts{}
+		for _, entry := range c.nodes {
+			if !entry.isRetired && entry.mode != wire.NodeMode_NODE_MODE_DECOMMISSIONED {
+				zones[entry.node.Zone]++
+			}
+		}
+		nodeCount = zones.CountUsableNodes()
+	}
+	return placement.GetReplicationFactor(descriptor.ID(), max(nodeCount, min(len(descriptor.Replicas), 3)))
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/cluster/status"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -12,36 +13,6 @@ import (
 type Survey struct {
 	cluster *cluster
 	takenAt time.Time
-}
-
-// InspectionPager divides a node's answers to surveys into pages.
-type InspectionPager struct {
-	pager wire.ReplicaPager[inspectedReplica]
-}
-
-type inspectedReplica struct {
-	*wire.Route
-	isServing bool
-}
-
-// AddStoreState completes a node's answer to a survey, with the page of replicas at cursor.
-func (p *InspectionPager) AddStoreState(report *wire.NodeReport, store Store, cursor *wire.ReplicaCursor, drawID func() uint64) (err error) {
-	offset, isHealthy := store.ClockStatus()
-	replicas := store.ListReplicas()
-	report.ClockOffsetMs, report.ClockHealthy, report.WaitingReplicas = offset.Milliseconds(), isHealthy, listWaitingReplicas(replicas)
-	page := make([]inspectedReplica, len(replicas))
-	for index, replica := range replicas {
-		page[index] = inspectedReplica{Route: replica.Route, isServing: replica.IsLeader && replica.IsServing}
-	}
-	page, report.NextCursor, err = p.pager.SelectPage(cursor, page, drawID)
-	for _, replica := range page {
-		if replica.isServing {
-			report.Serving = append(report.Serving, &wire.ShardReport{Route: replica.Route})
-		} else {
-			report.Unconfirmed = append(report.Unconfirmed, replica.Shard)
-		}
-	}
-	return err
 }
 
 // NewSurvey takes the address book, and for each of its nodes the answer or nil.
@@ -101,16 +72,16 @@ func (e *lossEvidence) canCount(shard *wire.Descriptor, member *wire.Replica) bo
 // GetStatus returns nil unless the catalog is unavailable and some shard waits after a restart.
 func (s *Survey) GetStatus() *wire.ClusterStatus {
 	c := s.cluster
-	status := c.getStatus(s.takenAt)
-	if shard := c.shardsByID[keyspace.CatalogShard]; len(status.RecoveryWaits) == 0 || (shard != nil && c.isServing(shard, s.takenAt)) {
+	result := c.getStatus(s.takenAt)
+	if shard := c.shardsByID[keyspace.CatalogShard]; len(result.RecoveryWaits) == 0 || (shard != nil && c.isServing(shard, s.takenAt)) {
 		return nil
 	}
-	status.CatalogUnavailable, status.Health = true, &wire.ClusterHealth{
+	result.CatalogUnavailable, result.Health = true, &wire.ClusterHealth{
 		Warnings: []string{"the catalog is unavailable: this status holds only the nodes and shards, as one node has found them"},
 	}
-	status.Health.UnavailableShards, _, _ = c.listNotableShards(nil, s.takenAt)
-	AssessHealth(status)
-	return status
+	result.Health.UnavailableShards, _, _ = c.listNotableShards(nil, s.takenAt)
+	status.AssessHealth(result)
+	return result
 }
 
 // CheckLoss returns an error unless each of ids is lost already, or is silent and is not needed for any shard's majority.

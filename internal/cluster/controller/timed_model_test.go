@@ -13,7 +13,10 @@ import (
 
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/base/task"
+	"github.com/driftproof/driftproof/internal/cluster/agent"
 	"github.com/driftproof/driftproof/internal/cluster/catalog/catalogtest"
+	"github.com/driftproof/driftproof/internal/cluster/placement"
+	"github.com/driftproof/driftproof/internal/cluster/reporting"
 	"github.com/driftproof/driftproof/internal/replica/store"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -65,16 +68,17 @@ type modelShard struct {
 	start, end         float64
 	rate, requestCount float64
 	// change is the membership change whose copy has remainingBytes left.
-	change         action
+	change         placement.Action
 	remainingBytes float64
 }
 
 // modelNode is the Store and the Engine of its agent.
 type modelNode struct {
-	Store
-	Engine
+	agent.Store
+	agent.Engine
+	member           *wire.Node
 	model            *timedModel
-	agent            *Agent
+	agent            *agent.Agent
 	led              []*modelShard
 	stats            store.Stats
 	cost             float64
@@ -89,8 +93,8 @@ func newTimedModel(t *testing.T, workload modelWorkload) *timedModel {
 	m := &timedModel{modelWorkload: workload, t: t, random: rand.New(rand.NewPCG(1, 2)), cluster: loadPlan(plan, 1)}
 	m.placer = placer{cluster: m.cluster, lastInitialShard: math.MaxUint64} // The model has no merges.
 	for _, member := range plan.Nodes {
-		node := &modelNode{model: m}
-		node.agent = NewAgent(AgentConfig{Node: member, Store: node, Engine: node, Runtime: m,
+		node := &modelNode{model: m, member: member}
+		node.agent = agent.New(agent.Config{Node: member, Store: node, Engine: node, Runtime: m,
 			ReadCPUTime: func() (time.Duration, time.Duration) { return node.cpuTime, node.cpuTime }})
 		m.nodes = append(m.nodes, node)
 	}
@@ -139,7 +143,7 @@ func (m *timedModel) setRoute(shard *modelShard, descriptor *wire.Descriptor, le
 // stopZone also holds the elections that follow.
 func (m *timedModel) stopZone(zone string) {
 	for _, node := range m.nodes {
-		node.isDown = node.agent.config.Node.Zone == zone
+		node.isDown = node.member.Zone == zone
 	}
 	for index, shard := range m.shards {
 		live := slices.DeleteFunc(slices.Clone(shard.route.Shard.Replicas), func(replica *wire.Replica) bool { return m.nodes[replica.NodeId-1].isDown })
@@ -155,8 +159,8 @@ func (m *timedModel) run(duration time.Duration) modelTotals {
 		m.elapsed += modelStep
 		m.serveRequests()
 		for index, node := range m.nodes {
-			if (m.elapsed+time.Duration(index)*modelStep)%measureInterval == 0 {
-				node.agent.meter.measureShards()
+			if (m.elapsed+time.Duration(index)*modelStep)%agent.MeasureInterval == 0 {
+				node.agent.MeasureShards()
 			}
 			node.reportIfDue()
 		}
@@ -204,27 +208,27 @@ func (m *timedModel) serveRequests() {
 	m.longestOverload = max(m.longestOverload, m.overloadedFor)
 }
 
-func (m *timedModel) applyAction(planned action) {
-	shard := m.shards[planned.descriptor.ShardId-1]
+func (m *timedModel) applyAction(planned placement.Action) {
+	shard := m.shards[planned.Descriptor.ShardId-1]
 	descriptor, leader := shard.route.Shard, shard.route.LeaderNodeId
 	switch {
-	case planned.operation == wire.Operation_OPERATION_TRANSFER_LEADER:
-		if descriptor.FindByNode(planned.add).IsVoter() {
-			m.setRoute(shard, descriptor, uint64(planned.add))
+	case planned.Operation == wire.Operation_OPERATION_TRANSFER_LEADER:
+		if descriptor.FindByNode(planned.Add).IsVoter() {
+			m.setRoute(shard, descriptor, uint64(planned.Add))
 		}
 		return
-	case planned.descriptor.Generation != descriptor.Generation:
-	case planned.operation == wire.Operation_OPERATION_SPLIT:
-		planned.other = keyspace.ShardID(len(m.shards) + 1)
-		left, right := splitDescriptor(descriptor, planned.splitKey, uint64(planned.other))
+	case planned.Descriptor.Generation != descriptor.Generation:
+	case planned.Operation == wire.Operation_OPERATION_SPLIT:
+		planned.Other = keyspace.ShardID(len(m.shards) + 1)
+		left, right := placement.SplitDescriptor(descriptor, planned.SplitKey, uint64(planned.Other))
 		m.setRoute(shard, left, leader)
 		m.addShard(right, leader)
 		m.cluster.learnSplit(planned, m.Now())
-	case planned.operation == wire.Operation_OPERATION_CHANGE_REPLICAS:
+	case planned.Operation == wire.Operation_OPERATION_CHANGE_REPLICAS:
 		next := descriptor.CloneVT()
-		catalogtest.ChangeReplicas(next, planned.add, 0)
-		learner := next.FindByNode(planned.add)
-		learner.Role, learner.ReplacesNodeId = wire.Role_ROLE_LEARNER, uint64(planned.remove)
+		catalogtest.ChangeReplicas(next, planned.Add, 0)
+		learner := next.FindByNode(planned.Add)
+		learner.Role, learner.ReplacesNodeId = wire.Role_ROLE_LEARNER, uint64(planned.Remove)
 		m.setRoute(shard, next, leader)
 		sizeBytes := m.computeSize(shard.start, shard.end)
 		shard.change, shard.remainingBytes, m.copiedBytes = planned, sizeBytes+modelCopyOverheadBytes, m.copiedBytes+sizeBytes
@@ -240,10 +244,10 @@ func (m *timedModel) continueCopies() {
 		leader := shard.route.LeaderNodeId
 		if shard.remainingBytes -= modelCopyRate * modelStep.Seconds() / float64(m.nodes[leader-1].copyCount); shard.remainingBytes <= 0 {
 			next := shard.route.Shard.CloneVT()
-			catalogtest.ChangeReplicas(next, 0, shard.change.remove)
-			learner := next.FindByNode(shard.change.add)
+			catalogtest.ChangeReplicas(next, 0, shard.change.Remove)
+			learner := next.FindByNode(shard.change.Add)
 			learner.Role, learner.ReplacesNodeId = wire.Role_ROLE_VOTER, 0
-			if leader == uint64(shard.change.remove) {
+			if leader == uint64(shard.change.Remove) {
 				leader = learner.NodeId
 			}
 			m.setRoute(shard, next, leader)
@@ -262,29 +266,32 @@ func (m *timedModel) computeSize(start, end float64) float64 {
 
 // reportIfDue has the timing of Agent.Run.
 func (n *modelNode) reportIfDue() {
-	m, agent := n.model, n.agent
-	if m.elapsed >= n.newsAt && m.cluster.getMinReportInterval() > steadyReportInterval {
-		if n.newsAt += newsInterval; agent.hasPlacementChange() {
+	m := n.model
+	if m.elapsed >= n.newsAt && m.cluster.getMinReportInterval() > reporting.SteadyInterval {
+		if n.newsAt += agent.NewsInterval; n.agent.HasPlacementChange() {
 			n.reportAt = m.elapsed
 		}
 	}
 	if m.elapsed < n.reportAt || n.isDown {
 		return
 	}
-	agent.sequence++
-	report := &wire.NodeReport{
-		Node: agent.config.Node, Sequence: agent.sequence, BaseSequence: agent.baseSequence, ClockHealthy: true, DirectoryVersion: agent.directoryVersion,
-		Metrics: agent.sampler.getMetrics(&agent.config, nil, nil),
-	}
-	agent.addServedShards(report, n.ListReplicas())
+	report := n.agent.BuildReport()
 	response, err := m.cluster.applyReport(report, m.Now())
 	require.NoError(m.t, err)
-	agent.acknowledgeReport(report)
-	agent.directoryVersion = response.DirectoryVersion
-	agent.meter.setThresholds(splitThresholds{rate: response.SplitRate})
+	response.Directory, response.SplitBytes = nil, 0 // The model has no router, and no split for size.
+	n.agent.AcknowledgeReport(report)
+	n.agent.ApplyResponse(response)
 	interval := time.Duration(response.IntervalMs) * time.Millisecond
-	n.reportAt, n.newsAt = m.elapsed+interval-time.Duration(m.random.Int64N(int64(interval/8))), m.elapsed+newsInterval
+	n.reportAt, n.newsAt = m.elapsed+interval-time.Duration(m.random.Int64N(int64(interval/8))), m.elapsed+agent.NewsInterval
 }
+
+func (*modelNode) ClockStatus() (time.Duration, bool) { return 0, true }
+
+func (*modelNode) HasCaughtUp() bool { return true }
+
+func (*modelNode) GetVacatedVersion() uint64 { return 0 }
+
+func (*modelNode) SetLeaving(uint64, bool) {}
 
 func (n *modelNode) Stats() store.Stats { return n.stats }
 
@@ -298,7 +305,7 @@ func (n *modelNode) ListReplicas() (replicas []store.ReplicaStatus) {
 // SampleKeys draws from 64 intervals of equal rate. It omits the shards that are too cold to split.
 func (n *modelNode) SampleKeys(id keyspace.ShardID) []keyspace.Key {
 	m, shard := n.model, n.model.shards[id-1]
-	if shard.rate < DefaultBusyRate/2 {
+	if shard.rate < placement.DefaultBusyRate/2 {
 		return nil
 	}
 	var bounds [65]int

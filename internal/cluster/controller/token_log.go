@@ -1,10 +1,10 @@
 package controller
 
-// In a large cluster, report responses carry the length of the token log, and nodes read the log only when it has grown.
-
 import (
 	"context"
 	"time"
+
+	"github.com/driftproof/driftproof/internal/cluster/reporting"
 )
 
 const (
@@ -28,7 +28,7 @@ func (s *tokenLogSample) getRecentCount(now time.Time) *uint64 {
 }
 
 func (s *session) sampleTokenLog(ctx context.Context) (err error) {
-	if s.config.Router.CountNodes() < largeClusterSize {
+	if s.config.Router.CountNodes() < reporting.LargeClusterSize {
 		return nil
 	}
 	sample := &tokenLogSample{sampledAt: s.config.Runtime.Now()}

@@ -6,11 +6,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftproof/driftproof/internal/cluster/reporting"
 	"github.com/driftproof/driftproof/internal/testing/knownissue"
 )
 
 func TestUnavailableCountOmitsAHandoverUntilItsDeadline(t *testing.T) {
-	const handoverTimeout = handoverReportCount * steadyReportInterval
+	const handoverTimeout = handoverReportCount * reporting.SteadyInterval
 	for name, isIncremental := range map[string]bool{"complete reports": false, "incremental reports": true} {
 		t.Run(name, func(t *testing.T) {
 			plan := makePlan(t, 6, 1, 1, 1)

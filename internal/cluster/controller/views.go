@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/cluster/placement"
+	"github.com/driftproof/driftproof/internal/cluster/reporting"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -21,12 +23,12 @@ const (
 	reportCost = 4
 )
 
-func (p *placer) buildNodeViews(now time.Time) []nodeView {
-	nodes, hasListedPredecessor := make([]nodeView, len(p.cluster.nodes)), map[string]bool{}
+func (p *placer) buildNodeViews(now time.Time) []placement.NodeView {
+	nodes, hasListedPredecessor := make([]placement.NodeView, len(p.cluster.nodes)), map[string]bool{}
 	for index, entry := range p.cluster.nodes {
 		nodes[index] = p.buildNodeView(entry, now)
-		nodes[index].isProvisional = hasListedPredecessor[entry.node.Address]
-		if entry.isDisplaced && p.cluster.replicaCounts[nodes[index].id] > 0 {
+		nodes[index].IsProvisional = hasListedPredecessor[entry.node.Address]
+		if entry.isDisplaced && p.cluster.replicaCounts[nodes[index].ID] > 0 {
 			hasListedPredecessor[entry.node.Address] = true
 		}
 	}
@@ -37,67 +39,67 @@ func (n *nodeEntry) getStallDuration() time.Duration {
 	return time.Duration(n.report.GetMetrics().GetStallMs()) * time.Millisecond
 }
 
-func (p *placer) buildNodeView(n *nodeEntry, now time.Time) nodeView {
+func (p *placer) buildNodeView(n *nodeEntry, now time.Time) placement.NodeView {
 	c := p.cluster
-	view := nodeView{id: keyspace.NodeID(n.node.Id), zone: n.node.Zone, mode: n.mode, isFilling: n.isFilling, hasMerged: now.Sub(n.mergedAt) < c.policy.MergeInterval}
+	view := placement.NodeView{ID: keyspace.NodeID(n.node.Id), Zone: n.node.Zone, Mode: n.mode, IsFilling: n.isFilling, HasMerged: now.Sub(n.mergedAt) < c.policy.MergeInterval}
 	switch stall := n.getStallDuration(); {
 	// Reports need no disk. A node whose disk hangs is as useless as one that is down.
-	case n.isLive(now) && stall >= max(logStallTimeout, c.repairDelay):
-		view.state = nodeDead
-	case n.isLive(now) && stall >= logStallTimeout:
-		view.state = nodeSilent
+	case n.isLive(now) && stall >= max(reporting.LogStallTimeout, c.repairDelay):
+		view.State = placement.NodeDead
+	case n.isLive(now) && stall >= reporting.LogStallTimeout:
+		view.State = placement.NodeSilent
 	case n.isLive(now):
-		view.isClockUnhealthy, view.isDiskFull = !n.report.ClockHealthy, n.report.DiskFull
-		view.isDegraded, view.isCatchingUp = n.report.Metrics.GetDegradation() != nil, n.report.CatchingUp
-		view.availableBytes = (n.report.Metrics.GetDisk().GetAvailableBytes() + spaceStepBytes - 1) / spaceStepBytes * spaceStepBytes
-		view.utilization = math.Round(n.utilization.process*utilizationSteps) / utilizationSteps
-		view.isSettled = n.report.ClockHealthy && n.healthyFor >= settleDelay
+		view.IsClockUnhealthy, view.IsDiskFull = !n.report.ClockHealthy, n.report.DiskFull
+		view.IsDegraded, view.IsCatchingUp = n.report.Metrics.GetDegradation() != nil, n.report.CatchingUp
+		view.AvailableBytes = (n.report.Metrics.GetDisk().GetAvailableBytes() + spaceStepBytes - 1) / spaceStepBytes * spaceStepBytes
+		view.Utilization = math.Round(n.utilization.Process*utilizationSteps) / utilizationSteps
+		view.IsSettled = n.report.ClockHealthy && n.healthyFor >= settleDelay
 	case n.isRetired:
-		view.state = nodeRetired
+		view.State = placement.NodeRetired
 	case n.report == nil && n.silentFor < startTimeout:
-		view.state = nodeStarting
+		view.State = placement.NodeStarting
 	// A silence that an earlier controller stored may have ended since.
 	case n.silentFor >= c.repairDelay && now.Sub(c.startedAt) >= c.getFirstReportsTimeout():
-		view.state = nodeDead
+		view.State = placement.NodeDead
 	default:
-		view.state = nodeSilent
+		view.State = placement.NodeSilent
 	}
 	return view
 }
 
-func (p *placer) buildInput(nodes []nodeView, now time.Time) planInput {
-	shards := make([]shardView, len(p.cluster.shards))
+func (p *placer) buildInput(nodes []placement.NodeView, now time.Time) placement.Input {
+	shards := make([]placement.ShardView, len(p.cluster.shards))
 	for index, entry := range p.cluster.shards {
 		shards[index] = p.buildShardView(entry, now)
 	}
-	return planInput{policy: p.cluster.policy, nodes: nodes, shards: shards, lastInitialShard: p.lastInitialShard}
+	return placement.Input{Policy: p.cluster.policy, Nodes: nodes, Shards: shards, LastInitialShard: p.lastInitialShard}
 }
 
-func (p *placer) buildShardView(entry *shardEntry, now time.Time) shardView {
+func (p *placer) buildShardView(entry *shardEntry, now time.Time) placement.ShardView {
 	c := p.cluster
 	descriptor := entry.route.Shard
-	view := shardView{
-		descriptor: descriptor, leader: cmp.Or(keyspace.NodeID(entry.route.LeaderNodeId), descriptor.Replicas[0].Node()),
-		destination: entry.destination, load: entry.load, isCold: now.Sub(entry.activeAt) >= c.policy.MergeDelay,
-		wasMoved: now.Sub(entry.movedAt) < c.policy.MoveCooldown && !entry.isPresplit, isPresplit: entry.isPresplit,
-		wasTransferred: now.Sub(entry.transferredAt) < c.policy.TransferCooldown, busyFor: entry.history.getBusyDuration(now), nodes: entry.history.nodes,
-		hasLearnerTimedOut: entry.learners.hasTimedOut(now), stalledNode: entry.learners.findStalledNode(now),
+	view := placement.ShardView{
+		Descriptor: descriptor, Leader: cmp.Or(keyspace.NodeID(entry.route.LeaderNodeId), descriptor.Replicas[0].Node()),
+		Destination: entry.destination, Load: entry.load, IsCold: now.Sub(entry.activeAt) >= c.policy.MergeDelay,
+		WasMoved: now.Sub(entry.movedAt) < c.policy.MoveCooldown && !entry.isPresplit, IsPresplit: entry.isPresplit,
+		WasTransferred: now.Sub(entry.transferredAt) < c.policy.TransferCooldown, BusyFor: entry.history.GetBusyDuration(now), Nodes: entry.history.Nodes,
+		HasLearnerTimedOut: entry.learners.HasTimedOut(now), StalledNode: entry.learners.FindStalledNode(now),
 	}
-	view.load.rate = entry.history.excludeBurst(entry.load.rate, now)
-	if view.isCatalog() {
+	view.Load.Rate = entry.history.ExcludeBurst(entry.load.Rate, now)
+	if view.IsCatalog() {
 		// The catalog's lasting load is the nodes' reports, which in a large cluster exceed a node's share of the requests.
-		view.load.rate = reportCost * float64(c.nodeCount) / c.getSteadyReportInterval().Seconds()
+		view.Load.Rate = reportCost * float64(c.nodeCount) / c.getSteadyReportInterval().Seconds()
 	}
-	if !entry.history.nodes.hasBusyNode() {
-		view.load.parts = nil
+	if !entry.history.Nodes.HasBusyNode() {
+		view.Load.Parts = nil
 	}
 	switch {
 	case !now.Before(entry.pendingUntil):
-		view.isReady = c.isServing(entry, now) && !c.isGrowthBlocked(descriptor)
-	case entry.pending.operation == wire.Operation_OPERATION_TRANSFER_LEADER:
-		view.leader = entry.pending.add
+		view.IsReady = c.isServing(entry, now) && !c.isGrowthBlocked(descriptor)
+	case entry.pending.Operation == wire.Operation_OPERATION_TRANSFER_LEADER:
+		view.Leader = entry.pending.Add
 	default:
-		view.incoming, view.outgoing = entry.pending.add, entry.pending.remove
+		view.Incoming, view.Outgoing = entry.pending.Add, entry.pending.Remove
 	}
 	return view
 }

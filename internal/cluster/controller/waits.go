@@ -8,18 +8,8 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/base/keyspace"
-	"github.com/driftproof/driftproof/internal/replica/store"
 	"github.com/driftproof/driftproof/internal/wire"
 )
-
-func listWaitingReplicas(replicas []store.ReplicaStatus) (waiting []*wire.WaitingReplica) {
-	for _, replica := range replicas {
-		for _, node := range replica.AwaitedNodes {
-			waiting = append(waiting, &wire.WaitingReplica{ShardId: replica.Route.Shard.ShardId, AwaitedNodeId: uint64(node)})
-		}
-	}
-	return waiting
-}
 
 // listRecoveryWaits groups the unavailable shards by the nodes that their replicas wait for.
 func (c *cluster) listRecoveryWaits(now time.Time) (waits []*wire.RecoveryWait) {

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/base/keyspace"
-	"github.com/driftproof/driftproof/internal/cluster/controller"
+	"github.com/driftproof/driftproof/internal/cluster/placement"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -77,7 +77,7 @@ func makePlan(clusterID string, nodes []*wire.Node, request *wire.InitRequest) (
 	for index, key := range request.SplitKeys {
 		splitKeys[index] = key
 	}
-	plan, err := controller.PlanBootstrap(clusterID, nodes, int(request.ShardCount), splitKeys)
+	plan, err := placement.PlanBootstrap(clusterID, nodes, int(request.ShardCount), splitKeys)
 	if err != nil {
 		return nil, wire.InvalidArgumentf("%s", wire.ErrorResponse(err).Message)
 	}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/cluster/agent"
 	"github.com/driftproof/driftproof/internal/cluster/controller"
 	"github.com/driftproof/driftproof/internal/replica/clustertime"
 	"github.com/driftproof/driftproof/internal/replica/consensus"
@@ -209,7 +210,7 @@ func (c *incarnation) startControl() {
 		Plan:            c.node.directory.Identity().Plan,
 		Logger:          c.logger,
 	})
-	agent := controller.NewAgent(controller.AgentConfig{
+	reporter := agent.New(agent.Config{
 		Node:               c.node.member.DescribeSelf(),
 		VersionGate:        c.node.GetVersionGate(),
 		OnClusterVersion:   c.learnedVersion.Store,
@@ -238,7 +239,7 @@ func (c *incarnation) startControl() {
 		},
 	})
 	c.tasks.group.Go(func() { c.controller.Run(c.tasks.ctx) })
-	c.tasks.group.Go(func() { agent.Run(c.tasks.ctx) })
+	c.tasks.group.Go(func() { reporter.Run(c.tasks.ctx) })
 }
 
 func (c *incarnation) listQuarantined() (ids []keyspace.NodeID) {

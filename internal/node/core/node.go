@@ -18,9 +18,9 @@ import (
 	"github.com/driftproof/driftproof/internal/base/hlc"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/base/task"
-	"github.com/driftproof/driftproof/internal/cluster/controller"
 	"github.com/driftproof/driftproof/internal/cluster/health"
 	"github.com/driftproof/driftproof/internal/cluster/membership"
+	"github.com/driftproof/driftproof/internal/cluster/placement"
 	"github.com/driftproof/driftproof/internal/kvclient/router"
 	"github.com/driftproof/driftproof/internal/replica/clustertime"
 	"github.com/driftproof/driftproof/internal/replica/consensus"
@@ -71,7 +71,7 @@ type Config struct {
 	SegmentBytes, LogKeepBytes int64
 	CacheBytes, AdmissionBytes int64
 	RepairDelay                time.Duration
-	Placement                  controller.Policy
+	Placement                  placement.Policy
 
 	FS vfs.FS
 	// These go to store.Config.
@@ -97,9 +97,9 @@ type Config struct {
 	OnStoreOpen func(Components)
 	// ReadProcessTime is store.Config.ReadProcessTime.
 	ReadProcessTime func() time.Duration
-	// ReadCPUTime is controller.AgentConfig.ReadCPUTime.
+	// ReadCPUTime is agent.Config.ReadCPUTime.
 	ReadCPUTime func() (processTime, busyTime time.Duration)
-	// OnTokenLog is controller.AgentConfig.OnTokenLog.
+	// OnTokenLog is agent.Config.OnTokenLog.
 	OnTokenLog func(entryCount uint64)
 	Logger     *slog.Logger
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/base/task"
+	"github.com/driftproof/driftproof/internal/cluster/agent"
 	"github.com/driftproof/driftproof/internal/cluster/controller"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -33,7 +34,7 @@ type surveyCache struct {
 	latest *statusSurvey
 
 	// The pagers keep the unread pages of this node's own answers.
-	inspectionPager controller.InspectionPager
+	inspectionPager agent.InspectionPager
 	inventoryPager  wire.ReplicaPager[*wire.ReplicaProgress]
 }
 

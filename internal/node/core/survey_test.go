@@ -10,15 +10,15 @@ import (
 
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/base/task"
-	"github.com/driftproof/driftproof/internal/cluster/controller"
+	"github.com/driftproof/driftproof/internal/cluster/agent"
 	"github.com/driftproof/driftproof/internal/replica/store"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // throttledPeer answers inspections as node 2, at bytesPerSecond.
 type throttledPeer struct {
-	controller.Store
-	pager          controller.InspectionPager
+	agent.Store
+	pager          agent.InspectionPager
 	replicas       []store.ReplicaStatus
 	bytesPerSecond int
 }

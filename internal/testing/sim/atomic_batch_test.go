@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/internal/base/keyspace"
-	"github.com/driftproof/driftproof/internal/cluster/controller"
+	"github.com/driftproof/driftproof/internal/cluster/placement"
 	"github.com/driftproof/driftproof/internal/kvclient"
 	"github.com/driftproof/driftproof/internal/testing/history"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -101,15 +101,15 @@ func TestSplitInsideAKeyGroupIsRefused(t *testing.T) {
 
 func TestAutomaticSplitsFallBetweenKeyGroups(t *testing.T) {
 	for name, test := range map[string]struct {
-		policy        controller.Policy
+		policy        placement.Policy
 		readsPerWrite int
 		timeout       time.Duration
 	}{
-		"size": {controller.Policy{SplitBytes: 8 << 10}, 0, 15 * time.Second},
+		"size": {placement.Policy{SplitBytes: 8 << 10}, 0, 15 * time.Second},
 		// A node that is not busy confirms a split key for 20 s.
-		"load": {controller.Policy{SplitRate: 15}, 4, 30 * time.Second},
+		"load": {placement.Policy{SplitRate: 15}, 4, 30 * time.Second},
 		// The writes alone take 8 s to give the fewest samples for a split key, and among so few, noise can restart the 20 s.
-		"load of writes only": {controller.Policy{SplitRate: 15}, 0, 3 * time.Minute},
+		"load of writes only": {placement.Policy{SplitRate: 15}, 0, 3 * time.Minute},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, Config{Placement: test.policy, FlushInterval: time.Second}, func(c *Cluster) {

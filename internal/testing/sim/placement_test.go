@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/driftproof/driftproof/internal/cluster/controller"
+	"github.com/driftproof/driftproof/internal/cluster/placement"
 	"github.com/driftproof/driftproof/internal/kvclient"
 )
 
@@ -39,7 +39,7 @@ func TestPlacementSettles(t *testing.T) {
 				continue
 			}
 			t.Run(fmt.Sprint(name, ", syncs delayed by ", syncDelay), func(t *testing.T) {
-				runScenario(t, Config{NodeCount: 6, ShardCount: 6, Placement: controller.Policy{BusyRate: 20}}, func(c *Cluster) {
+				runScenario(t, Config{NodeCount: 6, ShardCount: 6, Placement: placement.Policy{BusyRate: 20}}, func(c *Cluster) {
 					tenant, putCount := c.NewClient().MustCreateTenant("a"), 0
 					for _, node := range c.Nodes {
 						node.SyncDelay = syncDelay
@@ -81,7 +81,7 @@ func TestPlacementSettles(t *testing.T) {
 
 func TestBurstsMoveNoLeadership(t *testing.T) {
 	const shardCount, burstCount, writerCount = 9, 18, 16
-	runScenario(t, Config{NodeCount: 3, ShardCount: shardCount, Placement: controller.Policy{BusyRate: 20}}, func(c *Cluster) {
+	runScenario(t, Config{NodeCount: 3, ShardCount: shardCount, Placement: placement.Policy{BusyRate: 20}}, func(c *Cluster) {
 		var tenants []kvclient.TenantInfo
 		for index := range shardCount {
 			tenants = append(tenants, c.NewClient().MustCreateTenant(fmt.Sprint("tenant-", index)))
@@ -106,7 +106,7 @@ func TestBurstsMoveNoLeadership(t *testing.T) {
 // A tenth of the puts append a key, and the others go to the 1,000 newest. Slow syncs make every node with writes count as busy.
 func TestDriftingRangeSpreadsWithinTenSeconds(t *testing.T) {
 	const writerCount, windowKeyCount = 48, 1000
-	runScenario(t, Config{NodeCount: 6, ShardCount: 6, Placement: controller.Policy{BusyRate: 20}}, func(c *Cluster) {
+	runScenario(t, Config{NodeCount: 6, ShardCount: 6, Placement: placement.Policy{BusyRate: 20}}, func(c *Cluster) {
 		tenant, putCount := c.NewClient().MustCreateTenant("a"), 0
 		for _, node := range c.Nodes {
 			node.SyncDelay = 25 * time.Millisecond

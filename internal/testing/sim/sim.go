@@ -21,7 +21,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/base/keyspace"
-	"github.com/driftproof/driftproof/internal/cluster/controller"
+	"github.com/driftproof/driftproof/internal/cluster/placement"
 	"github.com/driftproof/driftproof/internal/replica/lease"
 	"github.com/driftproof/driftproof/internal/testing/history"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -42,7 +42,7 @@ type Config struct {
 
 	NodeCount, ZoneCount, ShardCount, WorkerCount int
 	Retention, GCInterval, RepairDelay            time.Duration
-	Placement                                     controller.Policy
+	Placement                                     placement.Policy
 	// ZoneSizes, if set, replaces NodeCount and ZoneCount, and fills one zone after the other.
 	ZoneSizes []int
 	// MinLease defaults to lease.Period, so that a script knows when an epoch ends.

@@ -9,7 +9,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/base/hlc"
 	"github.com/driftproof/driftproof/internal/base/task"
-	"github.com/driftproof/driftproof/internal/cluster/controller"
+	"github.com/driftproof/driftproof/internal/cluster/placement"
 	"github.com/driftproof/driftproof/internal/kvclient"
 	"github.com/driftproof/driftproof/internal/replica/lease"
 )
@@ -96,7 +96,7 @@ func drawConfig(random *rand.Rand) Config {
 	config.EngineLatency = drawDuration(time.Millisecond, 0, 5, 50, 300, 300, 1500)
 	// The default thresholds are beyond what a run reaches.
 	if random.IntN(2) == 0 {
-		config.Placement = controller.Policy{
+		config.Placement = placement.Policy{
 			SplitBytes: drawElement[uint64](random, 0, 8<<10), SplitRate: drawElement(random, 0, 15.0), BusyRate: drawElement(random, 0, 10.0),
 			MergeDelay: drawDuration(time.Second, 1, 3), MergeInterval: 200 * time.Millisecond, TransferCooldown: time.Second, MoveCooldown: time.Second,
 		}

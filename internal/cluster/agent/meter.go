@@ -1,0 +1,241 @@
+package agent
+
+import (
+	"bytes"
+	"context"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/cluster/reporting"
+	"github.com/driftproof/driftproof/internal/replica/store"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const (
+	// MeasureInterval separates the measurements of the shards that a node leads.
+	MeasureInterval = time.Second
+	// rateWeight is the weight of the last interval in a shard's average rate.
+	rateWeight = 0.4
+	// A new measurement is reported if it differs from the last by this fraction. A rate must also differ by 1.
+	reportedChange = 0.03
+	// A size is the median of sizeWindow estimates, because one can double or halve with a flush or a compaction.
+	sizeWindow = 5
+	// A node estimates about this many sizes a second of shards with and without requests, and at most maxRoundEstimates at once.
+	activeEstimateRate = 32
+	idleEstimateRate   = 4
+	maxRoundEstimates  = 128
+	// maxMeasuredEntries bounds the check of an estimate. An estimate's error is a few hundred entries, which matters little beyond that.
+	maxMeasuredEntries = 4096
+	// An estimate that is too high by at most estimateToleranceBytes may split a shard.
+	estimateToleranceBytes = 256 << 10
+	// steadySplitKeyDelay is how long a key must divide the requests of a shard that has no busy node. A moving load does not reach it.
+	steadySplitKeyDelay = 20 * time.Second
+)
+
+// Engine is the part of mvcc.Engine that an Agent uses.
+type Engine interface {
+	EstimateSize(keyspace.Span) (uint64, error)
+	MeasureSize(span keyspace.Span, maxStepCount int) (sizeBytes uint64, isComplete bool, err error)
+	FindSplitKey(keyspace.Span) (keyspace.Key, error)
+}
+
+// meter measures the shards that a node leads. It has its own task, so that a slow disk delays no report.
+type meter struct {
+	config *Config
+	// shards is used only by that task.
+	shards map[keyspace.ShardID]*shardMeter
+	// tenants is measured after the shards.
+	tenants tenantMeter
+
+	mutex sync.Mutex
+	// thresholds is zero before the controller's first response.
+	thresholds splitThresholds
+	published  map[keyspace.ShardID]measurement
+}
+
+// splitThresholds says from which size and rate a leader looks for a split key.
+type splitThresholds struct {
+	sizeBytes uint64
+	rate      float64
+}
+
+// measurement is valid for one term and span. Its load is replaced on a real change, and never modified.
+type measurement struct {
+	term   uint64
+	endKey keyspace.Key
+	load   *wire.ShardLoad
+}
+
+func (m measurement) isValidFor(route *wire.Route) bool {
+	return m.term == route.Term && bytes.Equal(m.endKey, route.Shard.EndKey)
+}
+
+// meteredLoad holds the current values of a wire.ShardLoad.
+type meteredLoad struct {
+	rate                       float64
+	sizeBytes                  uint64
+	hasSize                    bool
+	sizeSplitKey, loadSplitKey keyspace.Key
+	parts                      []*wire.LoadPart
+}
+
+type shardMeter struct {
+	measurement
+	current                  meteredLoad
+	requestCount             uint64
+	countedAt, sizedAt       time.Time
+	candidateKey             keyspace.Key
+	candidateSince           time.Time
+	hasRequestsSinceEstimate bool
+	// sizes holds at most sizeWindow estimates, oldest first.
+	sizes []uint64
+}
+
+func newMeter(config *Config) *meter {
+	return &meter{config: config, shards: map[keyspace.ShardID]*shardMeter{}, published: map[keyspace.ShardID]measurement{}}
+}
+
+func (m *meter) run(ctx context.Context) {
+	for m.config.Runtime.WaitForTick(ctx, MeasureInterval) == nil {
+		m.measureShards()
+	}
+}
+
+func (m *meter) setThresholds(thresholds splitThresholds) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.thresholds = thresholds
+}
+
+// getLoad returns the measurement for route's term and span, or nil.
+func (m *meter) getLoad(route *wire.Route) *wire.ShardLoad {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if found := m.published[route.Shard.ID()]; found.isValidFor(route) {
+		return found.load
+	}
+	return nil
+}
+
+func (m *meter) measureShards() {
+	m.mutex.Lock()
+	thresholds := m.thresholds
+	m.mutex.Unlock()
+	led := slices.DeleteFunc(m.config.Store.ListReplicas(), func(replica store.ReplicaStatus) bool { return !replica.IsLeader || !replica.IsServing })
+	now, estimateCount := m.config.Runtime.Now(), 0
+	for _, replica := range led {
+		descriptor := replica.Route.Shard
+		shard := m.shards[descriptor.ID()]
+		if shard == nil || !shard.isValidFor(replica.Route) || replica.RequestCount < shard.requestCount {
+			m.shards[descriptor.ID()] = &shardMeter{
+				measurement: measurement{term: replica.Route.Term, endKey: descriptor.EndKey}, requestCount: replica.RequestCount, countedAt: now,
+			}
+			continue
+		}
+		shard.updateRate(replica.RequestCount, now)
+		m.updateLoadSplitKey(shard, descriptor, thresholds, now)
+		if estimateCount < maxRoundEstimates && shard.isEstimateDue(len(led), now) {
+			estimateCount++
+			m.updateSize(shard, descriptor.Span(), thresholds.sizeBytes, now)
+		}
+		if shard.updateReport() {
+			m.mutex.Lock()
+			m.published[descriptor.ID()] = shard.measurement
+			m.mutex.Unlock()
+		}
+	}
+	m.tenants.measureTenants(m.config, led, now)
+	if len(m.shards) == len(led) {
+		return
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for id, shard := range m.shards {
+		if !shard.countedAt.Equal(now) {
+			delete(m.shards, id)
+			delete(m.published, id)
+		}
+	}
+}
+
+func (s *shardMeter) updateRate(requestCount uint64, now time.Time) {
+	rate := float64(requestCount-s.requestCount) / now.Sub(s.countedAt).Seconds()
+	if s.load != nil && max(rate, s.current.rate) <= reporting.RateJumpRatio*min(rate, s.current.rate) {
+		rate = rateWeight*rate + (1-rateWeight)*s.current.rate
+	}
+	s.hasRequestsSinceEstimate = s.hasRequestsSinceEstimate || requestCount != s.requestCount
+	s.current.rate, s.requestCount, s.countedAt = rate, requestCount, now
+}
+
+func (m *meter) updateLoadSplitKey(shard *shardMeter, descriptor *wire.Descriptor, thresholds splitThresholds, now time.Time) {
+	var samples []keyspace.Key
+	if thresholds.rate > 0 && shard.current.rate >= thresholds.rate {
+		samples = slices.DeleteFunc(m.config.Store.SampleKeys(descriptor.ID()), func(sample keyspace.Key) bool {
+			return !descriptor.Span().Contains(sample.Tenant(), sample.UserKey()) || len(sample.UserKey()) > keyspace.MaxKeyBytes
+		})
+	}
+	key := selectLoadSplitKey(samples, shard.candidateKey)
+	if !bytes.Equal(key, shard.candidateKey) {
+		shard.candidateKey, shard.candidateSince = key, now
+	}
+	shard.current.loadSplitKey, shard.current.parts = nil, nil
+	if key != nil {
+		shard.current.parts = DivideSpan(descriptor.Span(), samples, m.config.Engine.EstimateSize)
+	}
+	if now.Sub(shard.candidateSince) >= steadySplitKeyDelay {
+		shard.current.loadSplitKey = key
+	}
+}
+
+func (s *shardMeter) isEstimateDue(ledCount int, now time.Time) bool {
+	rate := idleEstimateRate
+	if s.hasRequestsSinceEstimate || (len(s.sizes) > 0 && s.sizes[len(s.sizes)-1] != s.current.sizeBytes) {
+		rate = activeEstimateRate
+	}
+	return now.Sub(s.sizedAt) >= time.Duration(ledCount)*time.Second/time.Duration(rate)
+}
+
+// updateSize ignores errors, because the engine reports them to its own OnFatal.
+func (m *meter) updateSize(shard *shardMeter, span keyspace.Span, splitBytes uint64, now time.Time) {
+	estimate, err := m.config.Engine.EstimateSize(span)
+	if err != nil {
+		return
+	}
+	shard.sizes = append(shard.sizes[max(0, len(shard.sizes)+1-sizeWindow):], estimate)
+	sizeBytes := slices.Sorted(slices.Values(shard.sizes))[(len(shard.sizes)-1)/2]
+	shard.current.sizeBytes, shard.current.hasSize, shard.sizedAt, shard.hasRequestsSinceEstimate = sizeBytes, true, now, false
+	if splitBytes == 0 || sizeBytes <= splitBytes {
+		shard.current.sizeSplitKey = nil
+	} else if shard.current.sizeSplitKey == nil && !m.isOverestimated(span, sizeBytes, splitBytes) {
+		shard.current.sizeSplitKey, _ = m.config.Engine.FindSplitKey(span) // The search reads all of the span's keys.
+	}
+}
+
+// isOverestimated reports whether span is known to fit splitBytes although estimatedBytes does not. An estimate counts
+// whole blocks, each of which can refer to about 100 large values, so the halves of a split would exceed splitBytes again.
+//
+// The measured size is not reported: it could cause a merge whose result has too many entries to measure, and splits again.
+func (m *meter) isOverestimated(span keyspace.Span, estimatedBytes, splitBytes uint64) bool {
+	sizeBytes, isComplete, _ := m.config.Engine.MeasureSize(span, maxMeasuredEntries)
+	return isComplete && sizeBytes <= splitBytes && sizeBytes+estimateToleranceBytes < estimatedBytes
+}
+
+// updateReport replaces s.load if the measurement has really changed, and reports whether it did.
+func (s *shardMeter) updateReport() bool {
+	current, last := &s.current, s.load
+	rate := math.Round(current.rate)
+	isClose := func(a, b float64) bool { return math.Abs(a-b) <= reportedChange*max(a, b) }
+	if last != nil && isClose(rate, last.RequestRate) && isClose(float64(current.sizeBytes), float64(last.GetSizeBytes())) &&
+		current.hasSize == (last.SizeBytes != nil) && len(current.parts)+len(last.Parts) == 0 &&
+		bytes.Equal(current.sizeSplitKey, last.SizeSplitKey) && bytes.Equal(current.loadSplitKey, last.LoadSplitKey) {
+		return false
+	}
+	s.load = &wire.ShardLoad{RequestRate: rate, SizeSplitKey: current.sizeSplitKey, LoadSplitKey: current.loadSplitKey, Parts: current.parts}
+	if current.hasSize {
+		s.load.SizeBytes = new(current.sizeBytes)
+	}
+	return true
+}

@@ -1,0 +1,80 @@
+package agent
+
+import (
+	"fmt"
+	"log/slog"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/storage/mvcc"
+	"github.com/driftproof/driftproof/internal/testing/knownissue"
+)
+
+const meteredSplitBytes, largeValueBytes = 1 << 20, 64 << 10
+
+func formatMeteredKey(index int) []byte { return fmt.Appendf(nil, "key-%05d", index) }
+
+// measureFirstKeys flushes keyCount values, and returns the load of a shard with the first shardKeyCount of them.
+func measureFirstKeys(t *testing.T, shardKeyCount, keyCount, valueBytes int) meteredLoad {
+	engine, err := mvcc.Open("engine", mvcc.Options{FS: vfs.NewMem(), ManualFlush: true, Logger: slog.New(slog.DiscardHandler)})
+	require.NoError(t, err)
+	defer func() { require.NoError(t, engine.Close()) }()
+	batch := engine.NewBatch()
+	for index := range keyCount {
+		batch.PutVersion(1, 1, formatMeteredKey(index), mvcc.Version{Timestamp: 1, Value: make([]byte, valueBytes)}, keyspace.RequestID{})
+	}
+	require.NoError(t, batch.Commit())
+	require.NoError(t, engine.Flush())
+	shard, span := &shardMeter{}, keyspace.UserSpan(1, nil, formatMeteredKey(shardKeyCount))
+	newMeter(&Config{Engine: engine}).updateSize(shard, span, meteredSplitBytes, startTime)
+	return shard.current
+}
+
+func TestShardSplitsOnlyIfItsEntriesExceedTheSplitSize(t *testing.T) {
+	for name, test := range map[string]struct {
+		shardKeyCount, valueBytes int
+		isSplitExpected           bool
+	}{
+		"two large values":            {2, largeValueBytes, false},
+		"just below the split size":   {15, largeValueBytes, false},
+		"just above the split size":   {17, largeValueBytes, true},
+		"too many entries to measure": {4 * maxMeasuredEntries, 100, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			load := measureFirstKeys(t, test.shardKeyCount, test.shardKeyCount+50, test.valueBytes)
+			require.Equal(t, test.isSplitExpected, load.sizeSplitKey != nil)
+		})
+	}
+}
+
+func TestSmallShardBesideLargeValuesIsSmallEnoughToMerge(t *testing.T) {
+	load := measureFirstKeys(t, 1, 50, largeValueBytes)
+	require.Less(knownissue.ExpectFailure(t), load.sizeBytes, uint64(meteredSplitBytes/4))
+}
+
+// scriptedEngine returns its sizes in turn.
+type scriptedEngine struct{ sizes []uint64 }
+
+func (e *scriptedEngine) EstimateSize(keyspace.Span) (size uint64, err error) {
+	size, e.sizes = e.sizes[0], e.sizes[1:]
+	return size, nil
+}
+
+func (*scriptedEngine) MeasureSize(keyspace.Span, int) (uint64, bool, error) { return 0, false, nil }
+
+func (*scriptedEngine) FindSplitKey(keyspace.Span) (keyspace.Key, error) {
+	return keyspace.MakeKey(1, nil), nil
+}
+
+func TestOnlyALastingSizeSplitsAShard(t *testing.T) {
+	engine, shard := &scriptedEngine{sizes: []uint64{60, 66, 130, 56, 101, 110}}, &shardMeter{}
+	for m := newMeter(&Config{Engine: engine}); len(engine.sizes) > 0; {
+		require.Nil(t, shard.current.sizeSplitKey)
+		require.LessOrEqual(t, shard.current.sizeBytes, uint64(66))
+		m.updateSize(shard, keyspace.FullSpan(), 100, startTime)
+	}
+	require.NotNil(t, shard.current.sizeSplitKey)
+}

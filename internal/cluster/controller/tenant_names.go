@@ -1,0 +1,70 @@
+package controller
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/base/hlc"
+	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const (
+	// tenantNameTimeout bounds the time for which a status waits for the catalog.
+	tenantNameTimeout    = 250 * time.Millisecond
+	maxCachedTenantNames = 1024
+)
+
+// tenantNameCache is safe for concurrent use. It never becomes stale, because the name of an ID never changes.
+type tenantNameCache struct {
+	mutex sync.Mutex
+	// len(names) <= maxCachedTenantNames.
+	names map[uint64]string
+}
+
+func (c *tenantNameCache) getName(tenant uint64) string {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.names[tenant]
+}
+
+func (c *tenantNameCache) setName(tenant uint64, name string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.names == nil || len(c.names) >= maxCachedTenantNames {
+		c.names = map[uint64]string{}
+	}
+	c.names[tenant] = name
+}
+
+// findTenantName returns "" if the tenant does not exist at timestamp at, or the catalog does not answer. at is 0 for a current read.
+func (s *session) findTenantName(ctx context.Context, tenant uint64, at hlc.Timestamp) string {
+	name := s.tenantNames.getName(tenant)
+	if name == "" {
+		name, _ = s.catalog.ReadTenantName(ctx, keyspace.TenantID(tenant), at)
+		s.tenantNames.setName(tenant, name)
+	}
+	return name
+}
+
+// describeTenants adds the rankings, and the details of a snapshot that holds the watermark.
+func (s *session) describeTenants(ctx context.Context, health *wire.ClusterHealth, snapshot *wire.Snapshot) {
+	ctx, cancel := s.config.Runtime.WithTimeout(ctx, tenantNameTimeout)
+	defer cancel()
+	if snapshot != nil {
+		if snapshot.TenantId != uint64(keyspace.CatalogTenant) {
+			if name := s.findTenantName(ctx, snapshot.TenantId, hlc.Timestamp(snapshot.Timestamp)); name != "" {
+				health.WatermarkCause += " (" + name + ")"
+			}
+		}
+		health.WatermarkCause += fmt.Sprintf(", which expires at %s. To release it: driftproof snapshot delete %d",
+			hlc.Timestamp(snapshot.ExpiresAt).Time().UTC().Format(time.RFC3339), snapshot.Id)
+	}
+	health.HotTenants, health.LargestTenants = s.tenants.ListHighest()
+	for _, load := range slices.Concat(health.HotTenants, health.LargestTenants) {
+		load.Name = s.findTenantName(ctx, load.TenantId, 0)
+	}
+}

@@ -1,0 +1,158 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// maxNodeTransfers bounds the leader transfers from and to one node in a pass, apart from those of a drain.
+const maxNodeTransfers = 16
+
+// findSuccessor returns the voter with the least load among those that can lead and are not leaving the shard, or nil.
+// A degraded one is the last choice.
+func (p *planner) findSuccessor(shard *ShardView) (best *nodeLoad) {
+	for _, node := range shard.members {
+		canLead := node.State == NodeLive && !node.IsClockUnhealthy && node.Mode == wire.NodeMode_NODE_MODE_ACTIVE
+		if !canLead || node.ID == shard.Leader || !shard.Descriptor.FindByNode(node.ID).IsVoter() {
+			continue
+		}
+		if best != nil && best.IsDegraded != node.IsDegraded {
+			if best.IsDegraded {
+				best = node
+			}
+		} else if best == nil || cmp.Or(cmp.Compare(node.leaderRate, best.leaderRate), cmp.Compare(node.leaderCount, best.leaderCount)) < 0 {
+			best = node
+		}
+	}
+	return best
+}
+
+// drainLeader moves a leadership, the catalog's too, off a node that is drained or leaving.
+func (p *planner) drainLeader(shard *ShardView) {
+	if p.getNode(shard.Leader).Mode == wire.NodeMode_NODE_MODE_ACTIVE {
+		return
+	}
+	if target := p.findSuccessor(shard); target != nil {
+		p.transferLeader(shard, target)
+	}
+}
+
+func (p *planner) transferLeader(shard *ShardView, target *nodeLoad) {
+	p.getNode(shard.Leader).transferCount++
+	target.transferCount++
+	p.addLeaderLoad(shard, -1)
+	shard.Leader = target.ID
+	p.addLeaderLoad(shard, 1)
+	p.emit(shard, Action{Operation: wire.Operation_OPERATION_TRANSFER_LEADER, Add: target.ID, Destination: shard.Destination})
+}
+
+// balanceLeaders evens out the leader load of busy nodes, and the leader counts of a cluster with low load.
+// Each transfer lowers the sum of the squared loads or counts, and the second kind makes no node busy.
+func (p *planner) balanceLeaders() {
+	for _, source := range slices.SortedStableFunc(slices.Values(p.active), func(a, b *nodeLoad) int { return cmp.Compare(b.leaderRate, a.leaderRate) }) {
+		for isShedding := true; isShedding; {
+			isShedding = p.shedLeaderLoad(source)
+		}
+	}
+	if p.meanRate < p.Policy.GetLowLoadRate() {
+		// Returning shards to their first replica comes first, which restores the layout of the bootstrap plan.
+		p.visitReadyShards(func(shard *ShardView) { p.balanceLeaderCount(shard, shard.members[:1]) })
+		p.visitReadyShards(func(shard *ShardView) { p.balanceLeaderCount(shard, shard.members) })
+	}
+}
+
+// acceptsLeaderships excludes a node that is filling or catching up. The copies take its CPU and disk, and no request waits for a follower.
+func (n *nodeLoad) acceptsLeaderships() bool {
+	return n.acceptsBalancing() && !n.IsCatchingUp && (!n.IsFilling || n.moveCount == 0)
+}
+
+// canTransfer refuses a busy target that is more utilized than source: its low rate means a slow machine, or costly requests.
+func canTransfer(source, target *nodeLoad) bool {
+	return target.acceptsLeaderships() && target.Utilization <= max(busyUtilization, source.Utilization) &&
+		max(source.transferCount, target.transferCount) < maxNodeTransfers
+}
+
+// computeMeanLeaderRate returns the load that transfers alone could give each node that may lead the shard.
+func (s *ShardView) computeMeanLeaderRate() float64 {
+	var total, count float64
+	for _, node := range s.members {
+		if node.acceptsLeaderships() || node.ID == s.Leader {
+			total, count = total+node.leaderRate, count+1
+		}
+	}
+	return total / max(count, 1)
+}
+
+// shedLeaderLoad plans the transfer from source that gains the most, and reports whether there was one.
+// A shard that is too hot to even out two nodes by itself can be exchanged for one with fewer requests.
+func (p *planner) shedLeaderLoad(source *nodeLoad) bool {
+	if source.leaderRate < p.Policy.GetLowLoadRate() {
+		return false
+	}
+	for _, isExchange := range []bool{false, true} {
+		var bestShard, bestReturned *ShardView
+		var bestTarget *nodeLoad
+		var bestGain float64
+		for _, shard := range source.shards {
+			if !shard.isTransferableFrom(source) {
+				continue
+			}
+			meanRate := shard.computeMeanLeaderRate()
+			tolerance := source.getRateTolerance(meanRate)
+			// A shard that would be too hot for any node stays, and so keeps its samples for a split. The others leave.
+			if shard.Load.Rate > max(source.leaderRate/2, meanRate+tolerance) {
+				continue
+			}
+			for _, target := range shard.members {
+				difference := source.leaderRate - target.leaderRate
+				isOutside := source.leaderRate > meanRate+tolerance || target.leaderRate < meanRate-tolerance
+				if !isOutside || difference <= tolerance || !canTransfer(source, target) {
+					continue
+				}
+				if gain := computeGain(shard.Load.Rate, difference); gain > bestGain {
+					bestShard, bestTarget, bestGain = shard, target, gain
+				}
+				if !isExchange || shard.Load.Rate < difference/2 || !source.acceptsBalancing() {
+					continue
+				}
+				for _, returned := range target.shards[:min(len(target.shards), maxCandidateShards)] {
+					gain := computeGain(shard.Load.Rate-returned.Load.Rate, difference)
+					if gain > bestGain && returned.isTransferableFrom(target) && slices.Contains(returned.members, source) {
+						bestShard, bestReturned, bestTarget, bestGain = shard, returned, target, gain
+					}
+				}
+			}
+		}
+		if bestReturned != nil {
+			p.transferLeader(bestReturned, source)
+		}
+		if bestShard != nil {
+			p.transferLeader(bestShard, bestTarget)
+			return true
+		}
+	}
+	return false
+}
+
+func (s *ShardView) isTransferableFrom(node *nodeLoad) bool {
+	return s.IsReady && s.Leader == node.ID && !s.WasTransferred && !s.IsCatalog()
+}
+
+func (p *planner) balanceLeaderCount(shard *ShardView, candidates []*nodeLoad) {
+	if shard.IsCatalog() {
+		return
+	}
+	source := p.getNode(shard.Leader)
+	var target *nodeLoad
+	for _, node := range candidates {
+		staysLowLoad := node.leaderRate+shard.Load.Rate < 0.8*p.Policy.GetLowLoadRate()
+		if staysLowLoad && node.acceptsLeaderships() && (target == nil || node.leaderCount < target.leaderCount) {
+			target = node
+		}
+	}
+	if target != nil && source.leaderCount-target.leaderCount >= 2 && canTransfer(source, target) {
+		p.transferLeader(shard, target)
+	}
+}

@@ -1,0 +1,92 @@
+package placement
+
+import (
+	"slices"
+
+	"github.com/driftproof/driftproof/internal/base/keyspace"
+)
+
+// Balancing and merges use at most half of the limits on copies, so that a repair never waits for them.
+const (
+	maxNodeOptionalMoves    = maxNodeMoves / 2
+	maxClusterOptionalMoves = maxClusterMoves / 2
+)
+
+// isMovable reports whether a move that is not a repair may start now.
+func (p *planner) isMovable(shard *ShardView) bool {
+	return shard.IsReady && !shard.IsCatalog() && p.moveCount < maxClusterOptionalMoves &&
+		!slices.ContainsFunc(shard.members, func(node *nodeLoad) bool { return !node.IsActive() && !p.canMoveWithout(shard, node) }) &&
+		p.getNode(shard.Leader).moveCount < maxNodeOptionalMoves
+}
+
+// canMoveWithout reports whether the shard's other replicas may move while member is down. Each step of that
+// needs all live nodes of the shard, so it is only for a shard that is overloaded and cannot be repaired.
+func (p *planner) canMoveWithout(shard *ShardView, member *nodeLoad) bool {
+	return member.State == NodeDead && shard.Nodes.IsOverloaded && !shard.IsCold && p.selectTarget(shard, member, p.makeRepairFilter(shard, member)) == nil
+}
+
+// retainDeadMembers returns members, with the shard's dead members in place of other dead nodes of their zones, or of missing ones.
+func retainDeadMembers(shard *ShardView, members []*nodeLoad) []*nodeLoad {
+	for _, retained := range shard.members {
+		if retained.State != NodeDead || slices.Contains(members, retained) {
+			continue
+		}
+		if index := slices.IndexFunc(members, func(node *nodeLoad) bool { return node.Zone == retained.Zone && node.State == NodeDead }); index >= 0 {
+			members = replaceMember(members, members[index], retained)
+		} else if len(members) < len(shard.members) {
+			members = append(slices.Clip(members), retained)
+		}
+	}
+	return members
+}
+
+func (n *nodeLoad) canReceive() bool {
+	return n.acceptsBalancing() && !n.IsProvisional && n.moveCount < maxNodeOptionalMoves
+}
+
+// startMove plans the first step of a move to members, which are as many as the shard has.
+func (p *planner) startMove(shard *ShardView, members []*nodeLoad, startsCooldown bool) {
+	shard.startsCooldown = startsCooldown
+	p.reassign(shard, members)
+	shard.Destination = make([]keyspace.NodeID, len(members))
+	for index, node := range members {
+		shard.Destination[index] = node.ID
+	}
+	p.continueMove(shard)
+}
+
+// continueMove plans the next step toward the shard's destination. The leadership goes there as soon
+// as it can, which takes the requests and the remaining snapshots off the old nodes.
+func (p *planner) continueMove(shard *ShardView) {
+	if shard.Destination == nil {
+		return
+	}
+	shard.IsReady = false
+	if target := p.findSuccessor(shard); target != nil && !target.IsDegraded && !slices.Contains(shard.Destination, shard.Leader) {
+		p.transferLeader(shard, target)
+		return
+	}
+	var add, remove keyspace.NodeID
+	bestRank := -1
+	for _, target := range shard.members {
+		for _, replica := range shard.Descriptor.Replicas {
+			if shard.Descriptor.FindByNode(target.ID) != nil || slices.Contains(shard.Destination, replica.Node()) {
+				continue
+			}
+			// A replacement within one zone keeps the spread over zones at every step.
+			rank := 0
+			if p.getNode(replica.Node()).Zone == target.Zone {
+				rank += 2
+			}
+			if replica.Node() != shard.Leader {
+				rank++
+			}
+			if rank > bestRank {
+				add, remove, bestRank = target.ID, replica.Node(), rank
+			}
+		}
+	}
+	if add != 0 {
+		p.emitChange(shard, add, remove)
+	}
+}

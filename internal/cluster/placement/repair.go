@@ -1,0 +1,225 @@
+package placement
+
+import (
+	"math"
+	"slices"
+
+	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const (
+	// maxNodeMoves and maxClusterMoves bound the replicas that are being copied at once.
+	maxNodeMoves    = 16
+	maxClusterMoves = 256
+	// peerSlackDivisor sets how far above the emptiest node of a zone a new replica may go, as a fraction
+	// of the mean replica count, to reach a node that already shares shards with the other replicas.
+	peerSlackDivisor = 8
+	minPeerSlack     = 2
+)
+
+// zoneFilter reports whether zone may take a new replica, given how many of the shard's remaining voters it has.
+type zoneFilter func(zone *zoneNodes, voterCount int) bool
+
+func acceptAnyZone(*zoneNodes, int) bool { return true }
+
+// planRepairs restores the number of replicas first, and then their spread over zones.
+func (p *planner) planRepairs() {
+	for _, stage := range []func(*ShardView){
+		p.removeLostLearner, p.removeSurplusVoter, p.replaceLostVoter, p.addMissingVoter, p.replaceLeavingVoter, p.spreadOverZones, p.drainReservedNode,
+	} {
+		p.visitReadyShards(stage)
+	}
+}
+
+// removeLostLearner also hides every shard with a membership change in progress from the later stages.
+func (p *planner) removeLostLearner(shard *ShardView) {
+	changing := findChangingReplica(shard.Descriptor)
+	if changing == nil {
+		return
+	}
+	shard.IsReady = false
+	node := p.getNode(changing.Node())
+	// A learner that only balances is not worth waiting for: the shard cannot be repaired meanwhile.
+	isAbandoned := node.State == NodeSilent && changing.ReplacesNodeId != 0 && p.getNode(keyspace.NodeID(changing.ReplacesNodeId)).State == NodeLive
+	if changing.Role == wire.Role_ROLE_LEARNER && (node.isLost() || node.IsDiskFull || node.isLeaving() || isAbandoned ||
+		p.delaysRepair(shard, changing) || p.needsHealthyTarget(shard, changing) || shard.HasLearnerTimedOut) {
+		shard.Destination = nil
+		p.emitChange(shard, 0, node.ID)
+	}
+}
+
+// delaysRepair reports whether the shard could get rid of a lost voter now, but for a learner that replaces none,
+// or could add to its sole voter, but for a learner that replaces that.
+func (p *planner) delaysRepair(shard *ShardView, learner *wire.Replica) bool {
+	if learner.ReplacesNodeId != 0 && p.getNode(keyspace.NodeID(learner.ReplacesNodeId)).isLost() {
+		return false
+	}
+	if learner.ReplacesNodeId != 0 && len(shard.Descriptor.Replicas) == 2 {
+		return GetReplicationFactor(shard.Descriptor.ID(), p.usableNodeCount) > 1
+	}
+	return slices.ContainsFunc(shard.members, func(node *nodeLoad) bool {
+		return node.isLost() && (p.findSurplusVoter(shard) == node || p.selectTarget(shard, node, p.makeRepairFilter(shard, node)) != nil)
+	})
+}
+
+// needsHealthyTarget reports whether the shard's majority would depend on learner's unhealthy node, although a healthy one can
+// take or keep the replica. The leader refuses such a replacement. Any other copy continues, because it may be what slows its node.
+func (p *planner) needsHealthyTarget(shard *ShardView, learner *wire.Replica) bool {
+	node := p.getNode(learner.Node())
+	if node.isHealthy() || shard.hasHealthyMajority() {
+		return false
+	}
+	source := &nodeLoad{}
+	if learner.ReplacesNodeId != 0 {
+		if source = p.getNode(keyspace.NodeID(learner.ReplacesNodeId)); !source.isLeaving() && !source.isLost() {
+			// Balancing would start the copy again whenever a node that it degrades has recovered.
+			return node.IsClockUnhealthy && source.State == NodeLive && source.isHealthy()
+		}
+	} else if !node.IsClockUnhealthy { // An additional copy is worth a slow majority.
+		return false
+	}
+	withoutLearner := *shard
+	withoutLearner.Descriptor = shard.Descriptor.CloneVT()
+	withoutLearner.Descriptor.Replicas = slices.DeleteFunc(withoutLearner.Descriptor.Replicas, func(replica *wire.Replica) bool { return replica.ID() == learner.ID() })
+	accepts := p.makeSpreadFilter(&withoutLearner, source)
+	if source.isLost() {
+		accepts = p.makeRepairFilter(&withoutLearner, source)
+	}
+	if source.ID == 0 {
+		accepts = acceptAnyZone
+	}
+	target := p.selectTarget(&withoutLearner, source, accepts)
+	return target != nil && target.isHealthy()
+}
+
+func (s *ShardView) hasHealthyMajority() bool {
+	healthyCount := 0
+	for _, node := range s.members {
+		if node.State == NodeLive && node.isHealthy() {
+			healthyCount++
+		}
+	}
+	return 2*healthyCount > len(s.members)
+}
+
+func (p *planner) replaceLostVoter(shard *ShardView) {
+	for _, replica := range shard.Descriptor.Replicas {
+		if lost := p.getNode(replica.Node()); lost.isLost() && p.moveReplica(shard, lost, p.makeRepairFilter(shard, lost)) {
+			return
+		}
+	}
+}
+
+// makeRepairFilter stays in the lost voter's zone or goes to one that the shard does not use. Another zone
+// would add no tolerance of a zone failure, so it is the last resort for a voter that cannot return.
+func (p *planner) makeRepairFilter(shard *ShardView, lost *nodeLoad) zoneFilter {
+	acceptsAnyZone := lost.State == NodeRetired && !p.hasSpareNode(lost.Zone, shard.Descriptor)
+	return func(zone *zoneNodes, voterCount int) bool {
+		return zone.name == lost.Zone || voterCount == 0 || acceptsAnyZone
+	}
+}
+
+// hasSpareNode reports whether a node of zone, live or not, could take a replica of the shard.
+func (p *planner) hasSpareNode(zone string, descriptor *wire.Descriptor) bool {
+	index := slices.IndexFunc(p.zones, func(candidate *zoneNodes) bool { return candidate.name == zone })
+	return index >= 0 && slices.ContainsFunc(p.zones[index].all, func(node *nodeLoad) bool { return descriptor.FindByNode(node.ID) == nil && !node.isLeaving() })
+}
+
+func (p *planner) addMissingVoter(shard *ShardView) {
+	voterCount, factor := len(shard.Descriptor.Replicas), GetReplicationFactor(shard.Descriptor.ID(), p.usableNodeCount)
+	if voterCount < factor && (voterCount != 3 || p.canReachVoterCount(shard.Descriptor, factor)) {
+		p.moveReplica(shard, &nodeLoad{}, acceptAnyZone)
+	}
+}
+
+// spreadOverZones moves a follower to a zone that has at least two fewer voters than its own.
+func (p *planner) spreadOverZones(shard *ShardView) {
+	if shard.Destination != nil {
+		return
+	}
+	for _, replica := range shard.Descriptor.Replicas {
+		source := p.getNode(replica.Node())
+		otherCount := p.countVoters(shard.Descriptor, source.Zone, source.ID)
+		if otherCount > 0 && source.ID != shard.Leader &&
+			p.moveReplica(shard, source, func(_ *zoneNodes, voterCount int) bool { return voterCount < otherCount }) {
+			return
+		}
+	}
+}
+
+// countVoters counts the replicas in zone, apart from the one on node excluded.
+func (p *planner) countVoters(descriptor *wire.Descriptor, zone string, excluded keyspace.NodeID) (count int) {
+	for _, replica := range descriptor.Replicas {
+		if replica.Node() != excluded && p.getNode(replica.Node()).Zone == zone {
+			count++
+		}
+	}
+	return count
+}
+
+// moveReplica plans a new voter in place of the one on source, whose ID is 0 for none, and reports whether
+// it did. If the best target is starting or at its rate limit the shard waits, so that timing does not affect placement.
+func (p *planner) moveReplica(shard *ShardView, source *nodeLoad, accepts zoneFilter) bool {
+	if p.moveCount >= maxClusterMoves || p.getNode(shard.Leader).moveCount >= maxNodeMoves {
+		return false
+	}
+	target := p.selectTarget(shard, source, accepts)
+	if target == nil || target.State == NodeStarting || target.moveCount >= maxNodeMoves {
+		return false
+	}
+	shard.Destination = nil
+	p.reassign(shard, replaceMember(shard.members, source, target))
+	p.emitChange(shard, target.ID, source.ID)
+	return true
+}
+
+// selectTarget prefers the zone with the fewest voters, then the zone of source, then the node with the lowest cost.
+func (p *planner) selectTarget(shard *ShardView, source *nodeLoad, accepts zoneFilter) *nodeLoad {
+	descriptor := shard.Descriptor
+	var best *nodeLoad
+	var bestRank [3]int
+	for _, zone := range p.zones {
+		rank := [3]int{p.countVoters(descriptor, zone.name, source.ID), 1}
+		if !accepts(zone, rank[0]) || !p.keepsZoneSpread(descriptor, zone.all[0].ID, source.ID) {
+			continue
+		}
+		if zone.name == source.Zone {
+			rank[1] = 0
+		}
+		for _, node := range zone.targets {
+			if descriptor.FindByNode(node.ID) != nil || (node.IsProvisional && p.needsLastingTarget(descriptor, source)) {
+				continue
+			}
+			if rank[2] = p.computeCost(shard, source, node); best == nil || slices.Compare(rank[:], bestRank[:]) < 0 {
+				best, bestRank = node, rank
+			}
+		}
+	}
+	return best
+}
+
+// needsLastingTarget reports whether source works, and the shard has no majority without it and its voters on provisional nodes.
+// A repair may use any node, because the shard does not depend on the voter that it replaces.
+func (p *planner) needsLastingTarget(descriptor *wire.Descriptor, source *nodeLoad) bool {
+	return source.ID != 0 && !source.isLost() && !descriptor.HasQuorum(func(replica *wire.Replica) bool {
+		return replica.Node() != source.ID && !p.getNode(replica.Node()).IsProvisional
+	})
+}
+
+// computeCost is target's replica count, plus a penalty if the replica would give it a new peer.
+// A node on which the shard's last learner timed out costs more than any other, and a degraded one more than the rest.
+func (p *planner) computeCost(shard *ShardView, source, target *nodeLoad) int {
+	if target.ID == shard.StalledNode {
+		return math.MaxInt
+	}
+	if target.IsDegraded {
+		return math.MaxInt/2 + target.replicaCount
+	}
+	for _, node := range shard.members {
+		if node != source && !p.arePeers(node, target) {
+			return target.replicaCount + max(minPeerSlack, p.replicaCount/p.nodeCount/peerSlackDivisor)
+		}
+	}
+	return target.replicaCount
+}

@@ -1,0 +1,7 @@
+package status
+
+import (
+	"time"
+)
+
+var startTime = time.Unix(1_800_000_000, 0)

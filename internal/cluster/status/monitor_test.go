@@ -1,0 +1,39 @@
+package status
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+func TestMonitorLogsAWarningOnceAndBoundsItsHistory(t *testing.T) {
+	current := SummarizeReports(nil, 0, []string{"warning"})
+	var m Monitor
+	require.Len(t, m.RecordSample(current, startTime), 1)
+	for range historyLength {
+		require.Empty(t, m.RecordSample(current, startTime), "a warning is logged once")
+	}
+	require.Len(t, m.history, historyLength)
+}
+
+func TestWatermarkCause(t *testing.T) {
+	for expected, test := range map[string]struct {
+		watermark   uint64
+		snapshot    *wire.Snapshot
+		unavailable []*wire.ShardSummary
+	}{
+		"the retention":                             {watermark: 100, snapshot: &wire.Snapshot{Id: 1, Timestamp: 101}},
+		"snapshot 2 of the cluster":                 {watermark: 100, snapshot: &wire.Snapshot{Id: 2, Timestamp: 100}},
+		"snapshot 3 of tenant 9":                    {watermark: 50, snapshot: &wire.Snapshot{Id: 3, TenantId: 9, Timestamp: 50}},
+		"shard 7, which lags behind the safe point": {watermark: 40, snapshot: &wire.Snapshot{Id: 3, TenantId: 9, Timestamp: 50}},
+		"shard 5, which is unavailable":             {watermark: 100, unavailable: []*wire.ShardSummary{{ShardId: 5}}},
+	} {
+		m := Monitor{oldestSnapshot: test.snapshot}
+		current := Summary{ClusterHealth: &wire.ClusterHealth{Watermark: test.watermark, UnavailableShards: test.unavailable}, safePoint: 100, WatermarkShard: 7}
+		m.RecordSample(current, startTime)
+		m.CompleteHealth(current, false, startTime.Add(watermarkLagTimeout))
+		require.Equal(t, expected, current.WatermarkCause)
+	}
+}

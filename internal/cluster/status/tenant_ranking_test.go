@@ -1,0 +1,50 @@
+package status
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// makeTenantReports returns 9,000 tenants on 600 nodes, each on two. The rate rises with the ID, and the size falls.
+func makeTenantReports() [][]*wire.TenantLoad {
+	reported := make([][]*wire.TenantLoad, 300)
+	for id := uint64(1); id <= 9000; id++ {
+		reported[id%300] = append(reported[id%300], &wire.TenantLoad{TenantId: id, RequestRate: float32(id), SizeBytes: 10_000 - id})
+	}
+	return slices.Repeat(reported, 2)
+}
+
+func TestTenantRankingSumsNodesAndDropsIdleTenants(t *testing.T) {
+	var ranking TenantRanking
+	ranking.RecordSample(makeTenantReports())
+	require.EqualValues(t, 200, ranking.GetRate(100))
+	hot, largest := ranking.ListHighest()
+	require.Len(t, hot, maxListedTenants)
+	for index := range hot {
+		require.EqualValues(t, 9000-index, hot[index].TenantId)
+		require.EqualValues(t, 2*(9999-index), largest[index].SizeBytes)
+	}
+	for range 300 {
+		ranking.RecordSample(nil)
+	}
+	require.Empty(t, ranking.loads)
+}
+
+func BenchmarkTenantRanking(b *testing.B) {
+	var ranking TenantRanking
+	reported := makeTenantReports()
+	b.Run("sample", func(b *testing.B) {
+		for b.Loop() {
+			ranking.RecordSample(reported)
+		}
+	})
+	b.Run("status", func(b *testing.B) {
+		for b.Loop() {
+			ranking.ListHighest()
+		}
+	})
+}
