@@ -117,10 +117,11 @@ linters:
             - github.com/driftproof/driftproof/internal/wire
         client:
           list-mode: lax
-          files: ["!$test", "**/internal/rpc/batchconn/*.go", "**/internal/security/auth/*.go", "**/internal/server/apijson/*.go", "**/client/*.go"]
+          files: ["!$test", "**/internal/rpc/batchconn/*.go", "**/internal/security/auth/*.go", "**/internal/security/clientauth/*.go", "**/internal/server/apijson/*.go", "**/client/*.go"]
           deny: *module
           allow:
             - github.com/driftproof/driftproof/internal/security/auth
+            - github.com/driftproof/driftproof/internal/security/clientauth
             - github.com/driftproof/driftproof/internal/rpc/batchconn
             - github.com/driftproof/driftproof/internal/admission/membudget
             - github.com/driftproof/driftproof/internal/security/certs
@@ -140,6 +141,7 @@ linters:
             - github.com/driftproof/driftproof/api/
             - github.com/driftproof/driftproof/internal/server/apijson
             - github.com/driftproof/driftproof/internal/security/auth
+            - github.com/driftproof/driftproof/internal/security/clientauth
             - github.com/driftproof/driftproof/internal/security/certs
             - github.com/driftproof/driftproof/internal/rpc/connlimit
             - github.com/driftproof/driftproof/internal/admission/membudget
@@ -187,6 +189,7 @@ linters:
           allow:
             - github.com/driftproof/driftproof/client
             - github.com/driftproof/driftproof/internal/security/auth
+            - github.com/driftproof/driftproof/internal/security/clientauth
             - github.com/driftproof/driftproof/internal/rpc/batchconn
             - github.com/driftproof/driftproof/internal/storage/bootmemory
             - github.com/driftproof/driftproof/internal/tools/bulk
@@ -231,7 +234,7 @@ linters:
             - { pkg: github.com/driftproof/driftproof/internal/testing/workload, desc: *above }
         no-server-code:
           files: ["!$test", "**/client/*.go", "**/internal/kvclient/*.go", "**/internal/kvclient/router/*.go", "**/internal/rpc/batchconn/*.go", "**/internal/rpc/framing/*.go", "**/internal/testing/checker/*.go",
-            "**/internal/security/auth/*.go", "**/internal/server/apijson/*.go", "**/internal/tools/bulk/*.go", "**/internal/tools/backup/*.go", "**/internal/testing/history/*.go", "**/internal/testing/workload/*.go"]
+            "**/internal/security/auth/*.go", "**/internal/security/clientauth/*.go", "**/internal/server/apijson/*.go", "**/internal/tools/bulk/*.go", "**/internal/tools/backup/*.go", "**/internal/testing/history/*.go", "**/internal/testing/workload/*.go"]
           deny:
             - { pkg: github.com/cockroachdb/pebble, desc: &server-only clients and the checker link no server code }
             - { pkg: go.etcd.io/raft, desc: *server-only }

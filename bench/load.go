@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
 
-	"github.com/driftproof/driftproof/internal/security/auth"
+	"github.com/driftproof/driftproof/internal/security/clientauth"
 	"github.com/driftproof/driftproof/internal/testing/workload"
 )
 
@@ -48,7 +48,7 @@ type loadSpec struct {
 	// The remaining fields are set by rig.startLoad.
 	Store                      storeName
 	Endpoints                  []string
-	Credentials                auth.CredentialSource
+	Credentials                clientauth.CredentialSource
 	Retention                  time.Duration
 	RunID                      string
 	Seed                       uint64

@@ -15,7 +15,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/driftproof/driftproof/internal/security/auth"
+	"github.com/driftproof/driftproof/internal/security/clientauth"
 	"github.com/driftproof/driftproof/internal/testing/workload"
 )
 
@@ -46,7 +46,7 @@ func (r *rig) startLoad(ctx context.Context, target *servers, spec loadSpec) (_ 
 	spec.Store, spec.Endpoints, spec.Retention = target.store, target.endpoints, r.retention
 	spec.Seed, spec.ProcessCount = rand.Uint64(), min(r.loadProcessCount, spec.Concurrency)
 	if r.isSecure {
-		spec.Credentials = auth.CredentialSource{CAFile: target.cluster.Security.CAFile, TokenFile: target.cluster.Security.AdminTokenFile}
+		spec.Credentials = clientauth.CredentialSource{CAFile: target.cluster.Security.CAFile, TokenFile: target.cluster.Security.AdminTokenFile}
 	}
 	spec.RunID = strconv.FormatUint(spec.Seed, 36)
 	session := &loadSession{rig: r, target: target}
@@ -191,7 +191,7 @@ func startWithPipes(command *exec.Cmd) (input io.Writer, output io.Reader, err e
 	return input, output, command.Start()
 }
 
-func saveProfile(ctx context.Context, credentials auth.Credentials, httpAddress string, duration time.Duration, path string) error {
+func saveProfile(ctx context.Context, credentials clientauth.Credentials, httpAddress string, duration time.Duration, path string) error {
 	url := fmt.Sprintf("/debug/pprof/profile?seconds=%d", max(int(duration.Seconds()), 1))
 	response, err := credentials.SendHTTP(ctx, http.MethodGet, httpAddress, url, nil)
 	if err != nil {

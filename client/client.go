@@ -34,7 +34,7 @@ import (
 	"github.com/driftproof/driftproof/internal/kvclient"
 	"github.com/driftproof/driftproof/internal/kvclient/router"
 	"github.com/driftproof/driftproof/internal/rpc/batchconn"
-	"github.com/driftproof/driftproof/internal/security/auth"
+	"github.com/driftproof/driftproof/internal/security/clientauth"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -78,7 +78,7 @@ type ConnectOption func(*connectConfig)
 type connectConfig struct {
 	dial        func(ctx context.Context, address string) (net.Conn, error)
 	zone        string
-	credentials auth.CredentialSource
+	credentials clientauth.CredentialSource
 	tls         *tls.Config
 }
 
@@ -145,7 +145,7 @@ func Connect(ctx context.Context, endpoints []string, options ...ConnectOption) 
 		credentials.TLS, credentials.CAFile, credentials.CertDirectory = config.tls, "", ""
 	}
 	var shardRouter *router.Router
-	pool := newRotatingPool(credentials, func(credentials auth.Credentials) *batchconn.Pool {
+	pool := newRotatingPool(credentials, func(credentials clientauth.Credentials) *batchconn.Pool {
 		dialer := credentials.NewDialer()
 		dialer.Connect = config.dial
 		return batchconn.NewPool(batchconn.Config{Dialer: dialer, GetClusterID: func() string { return shardRouter.GetClusterID() }})

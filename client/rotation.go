@@ -11,7 +11,7 @@ import (
 	"github.com/driftproof/driftproof/internal/base/task"
 	"github.com/driftproof/driftproof/internal/kvclient/router"
 	"github.com/driftproof/driftproof/internal/rpc/batchconn"
-	"github.com/driftproof/driftproof/internal/security/auth"
+	"github.com/driftproof/driftproof/internal/security/clientauth"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -25,7 +25,7 @@ var errTokenChanged = errors.New("the connection was closed because the token fi
 // rotatingPool is a router.Caller that follows a token file. A node authenticates a connection
 // once, so a new token needs a new pool. The router retries the calls that were in progress.
 type rotatingPool struct {
-	openPool func(auth.Credentials) *batchconn.Pool
+	openPool func(clientauth.Credentials) *batchconn.Pool
 	// clearRoutes follows each change, because a node clips its routes to the tenant of the token.
 	clearRoutes func()
 	// current is replaced under mutex, and never once isClosed is set.
@@ -36,10 +36,10 @@ type rotatingPool struct {
 
 type authenticatedPool struct {
 	*batchconn.Pool
-	credentials auth.Credentials
+	credentials clientauth.Credentials
 }
 
-func newRotatingPool(credentials auth.Credentials, openPool func(auth.Credentials) *batchconn.Pool, clearRoutes func()) *rotatingPool {
+func newRotatingPool(credentials clientauth.Credentials, openPool func(clientauth.Credentials) *batchconn.Pool, clearRoutes func()) *rotatingPool {
 	p := &rotatingPool{openPool: openPool, clearRoutes: clearRoutes}
 	p.current.Store(&authenticatedPool{openPool(credentials), credentials})
 	return p

@@ -3,7 +3,7 @@ package client
 import (
 	"context"
 
-	"github.com/driftproof/driftproof/internal/security/auth"
+	"github.com/driftproof/driftproof/internal/security/clientauth"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -43,7 +43,7 @@ type TokenInfo struct {
 
 func convertToken(token *wire.Token) TokenInfo {
 	return TokenInfo{ID: token.GetId(), CreatedAt: Timestamp(token.GetCreatedAt()), TokenSpec: TokenSpec{
-		Role: Role(auth.FormatRole(token.GetRole())), Description: token.GetDescription(),
+		Role: Role(clientauth.FormatRole(token.GetRole())), Description: token.GetDescription(),
 		Tenant: token.GetTenant().GetName(), TenantID: TenantID(token.GetTenant().GetId()),
 	}}
 }
@@ -54,13 +54,13 @@ func convertToken(token *wire.Token) TokenInfo {
 // It fails with [ErrLimitExceeded] if the tenant, or a role without a tenant, has 1,000 tokens that are not revoked.
 func (c *Client) CreateToken(ctx context.Context, spec TokenSpec) (secret string, info TokenInfo, err error) {
 	token := &wire.Token{Description: spec.Description}
-	if token.Role, err = auth.ParseRole(string(spec.Role)); err != nil {
+	if token.Role, err = clientauth.ParseRole(string(spec.Role)); err != nil {
 		return "", info, err
 	}
 	if spec.Tenant != "" || spec.TenantID != 0 {
 		token.Tenant = &wire.Tenant{Name: spec.Tenant, Id: uint64(spec.TenantID)}
 	}
-	secret, hash := auth.GenerateSecret()
+	secret, hash := clientauth.GenerateSecret()
 	response, err := c.changeToken(ctx,
 		&wire.TokenRequest{Operation: &wire.TokenRequest_Create{Create: &wire.TokenCreation{Hash: hash, Token: token}}})
 	if err != nil {

@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/driftproof/driftproof/client"
-	"github.com/driftproof/driftproof/internal/security/auth"
+	"github.com/driftproof/driftproof/internal/security/clientauth"
 )
 
 // clientFlags are the flags of every command that calls a cluster.
@@ -62,7 +62,7 @@ func (f *clientFlags) runConnected(command *cobra.Command, run func(context.Cont
 }
 
 // formatConnectionHint lists the usual causes of a failed connection, which gRPC's errors do not name.
-func formatConnectionHint(credentials auth.Credentials) string {
+func formatConnectionHint(credentials clientauth.Credentials) string {
 	hint := "Set --endpoints or $" + endpointsVariable + " to the gRPC port, not the HTTP port, of an initialized node. 'driftproof local' starts a cluster\n"
 	switch {
 	case credentials.TLS != nil:

@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/driftproof/driftproof/client"
-	"github.com/driftproof/driftproof/internal/security/auth"
+	"github.com/driftproof/driftproof/internal/security/clientauth"
 )
 
 const (
@@ -18,7 +18,7 @@ const (
 )
 
 // credentialFlags are the flags for a secured cluster. The variables are not flag defaults, which --help would print.
-type credentialFlags auth.CredentialSource
+type credentialFlags clientauth.CredentialSource
 
 func (f *credentialFlags) addTo(command *cobra.Command) {
 	flags := command.Flags()
@@ -29,8 +29,8 @@ func (f *credentialFlags) addTo(command *cobra.Command) {
 }
 
 // loadCredentials lets any flag that names an identity override every variable that does.
-func (f *credentialFlags) loadCredentials() (auth.Credentials, error) {
-	source := auth.CredentialSource(*f)
+func (f *credentialFlags) loadCredentials() (clientauth.Credentials, error) {
+	source := clientauth.CredentialSource(*f)
 	source.CAFile = cmp.Or(source.CAFile, os.Getenv(caFileVariable))
 	if cmp.Or(source.Token, source.TokenFile, source.CertDirectory) == "" {
 		source.Token, source.TokenFile, source.CertDirectory = os.Getenv(tokenVariable), os.Getenv(tokenFileVariable), os.Getenv(certDirectoryVariable)
@@ -39,7 +39,7 @@ func (f *credentialFlags) loadCredentials() (auth.Credentials, error) {
 }
 
 // listCredentialOptions passes files by their paths, so that a long export or backup follows their changes.
-func listCredentialOptions(credentials auth.Credentials) []client.ConnectOption {
+func listCredentialOptions(credentials clientauth.Credentials) []client.ConnectOption {
 	authority, token := client.WithTLS(credentials.TLS), client.WithToken(credentials.Token)
 	if credentials.CertDirectory != "" {
 		authority = client.WithCertDirectory(credentials.CertDirectory)

@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/driftproof/driftproof/internal/security/auth"
+	"github.com/driftproof/driftproof/internal/security/clientauth"
 )
 
 func main() {
@@ -20,7 +20,7 @@ func main() {
 	root := newRootCommand()
 	root.PersistentPreRunE = func(command *cobra.Command, _ []string) error { return validateFlags(command, os.Args[1:]) }
 	if command, err := root.ExecuteContextC(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "driftproof:", auth.RedactSecrets(formatError(command, err)))
+		fmt.Fprintln(os.Stderr, "driftproof:", clientauth.RedactSecrets(formatError(command, err)))
 		os.Exit(1)
 	}
 }

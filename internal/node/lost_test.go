@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/client"
-	"github.com/driftproof/driftproof/internal/security/auth"
+	"github.com/driftproof/driftproof/internal/security/clientauth"
 	"github.com/driftproof/driftproof/internal/tools/localcluster"
 	"github.com/driftproof/driftproof/internal/tools/localcluster/clustertest"
 )
@@ -81,7 +81,7 @@ func (f *fixture) runSuggestedCommand(id uint64) {
 
 func (f *fixture) fetchPage(path string) string {
 	f.t.Helper()
-	credentials, err := auth.CredentialSource{CAFile: f.Security.CAFile, TokenFile: f.Security.AdminTokenFile}.Load()
+	credentials, err := clientauth.CredentialSource{CAFile: f.Security.CAFile, TokenFile: f.Security.AdminTokenFile}.Load()
 	require.NoError(f.t, err)
 	response, err := credentials.SendHTTP(f.ctx, http.MethodGet, f.Nodes[1].HTTPAddress, path, nil)
 	require.NoError(f.t, err)

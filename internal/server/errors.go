@@ -11,7 +11,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/base/hlc"
 	"github.com/driftproof/driftproof/internal/kvclient"
-	"github.com/driftproof/driftproof/internal/security/auth"
+	"github.com/driftproof/driftproof/internal/security/clientauth"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -52,9 +52,9 @@ func describeError(err error) (wire.Code, string) {
 	response := wire.ErrorResponse(err)
 	if _, documented := protocolStatuses[response.Code]; !documented {
 		// A node of a later version may send a code that this one lacks. Only outcome_unknown is never wrong.
-		return wire.Code_CODE_OUTCOME_UNKNOWN, auth.RedactSecrets(err.Error())
+		return wire.Code_CODE_OUTCOME_UNKNOWN, clientauth.RedactSecrets(err.Error())
 	}
-	return response.Code, auth.RedactSecrets(response.Message)
+	return response.Code, clientauth.RedactSecrets(response.Message)
 }
 
 // timestampedError is an error with the timestamp that it reveals, which the client's session must observe.

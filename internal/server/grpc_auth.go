@@ -22,6 +22,7 @@ import (
 	"github.com/driftproof/driftproof/internal/rpc/connlimit"
 	"github.com/driftproof/driftproof/internal/security/auth"
 	"github.com/driftproof/driftproof/internal/security/certs"
+	"github.com/driftproof/driftproof/internal/security/clientauth"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -75,7 +76,7 @@ func checkMethod(ctx context.Context, info *tap.Info) (context.Context, error) {
 		return nil, convertToGRPCError(auth.ErrNodeOnly)
 	}
 	if _, isListed := methodAccess[info.FullMethodName]; !isListed { // The method may be unknown, and gRPC's own error would quote it.
-		if redacted := auth.RedactSecrets(fmt.Sprintf("%.256s", info.FullMethodName)); redacted != info.FullMethodName {
+		if redacted := clientauth.RedactSecrets(fmt.Sprintf("%.256s", info.FullMethodName)); redacted != info.FullMethodName {
 			return nil, status.Errorf(codes.Unimplemented, "unknown method %q", redacted)
 		}
 	}

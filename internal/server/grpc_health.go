@@ -10,7 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "github.com/driftproof/driftproof/api/driftproof/v1"
-	"github.com/driftproof/driftproof/internal/security/auth"
+	"github.com/driftproof/driftproof/internal/security/clientauth"
 )
 
 const healthPollInterval = 250 * time.Millisecond
@@ -34,7 +34,7 @@ func (s *healthService) getStatus(service string) healthpb.HealthCheckResponse_S
 func (s *healthService) Check(_ context.Context, request *healthpb.HealthCheckRequest) (*healthpb.HealthCheckResponse, error) {
 	current := s.getStatus(request.Service)
 	if current == healthpb.HealthCheckResponse_SERVICE_UNKNOWN {
-		return nil, status.Error(codes.NotFound, auth.RedactSecrets(fmt.Sprintf("unknown service %.64q", request.Service)))
+		return nil, status.Error(codes.NotFound, clientauth.RedactSecrets(fmt.Sprintf("unknown service %.64q", request.Service)))
 	}
 	return &healthpb.HealthCheckResponse{Status: current}, nil
 }

@@ -21,7 +21,7 @@ import (
 	"github.com/driftproof/driftproof/internal/base/hlc"
 	"github.com/driftproof/driftproof/internal/kvclient"
 	"github.com/driftproof/driftproof/internal/rpc/connlimit"
-	"github.com/driftproof/driftproof/internal/security/auth"
+	"github.com/driftproof/driftproof/internal/security/clientauth"
 	"github.com/driftproof/driftproof/internal/server/apijson"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -169,7 +169,7 @@ func (h *httpHandler) serveRoute(request *http.Request, route *route, variables 
 }
 
 func newErrorResponse(status int, code, message string) response {
-	return response{status: status, document: apijson.Error{Code: code, Message: auth.RedactSecrets(message)}}
+	return response{status: status, document: apijson.Error{Code: code, Message: clientauth.RedactSecrets(message)}}
 }
 
 func convertToHTTPError(err error) response {

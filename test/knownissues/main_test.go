@@ -16,7 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/client"
-	"github.com/driftproof/driftproof/internal/security/auth"
+	"github.com/driftproof/driftproof/internal/security/clientauth"
 	"github.com/driftproof/driftproof/internal/tools/localcluster"
 	"github.com/driftproof/driftproof/internal/tools/localcluster/clustertest"
 	"github.com/driftproof/driftproof/test/harness"
@@ -65,16 +65,16 @@ func (f *fixture) connectClient() *client.Client {
 	return connection
 }
 
-func (f *fixture) loadAnonymousCredentials() auth.Credentials {
-	credentials, err := auth.CredentialSource{CAFile: f.Security.CAFile}.Load()
+func (f *fixture) loadAnonymousCredentials() clientauth.Credentials {
+	credentials, err := clientauth.CredentialSource{CAFile: f.Security.CAFile}.Load()
 	require.NoError(f.t, err)
 	return credentials
 }
 
-func (f *fixture) createReadOnlyCredentials() auth.Credentials {
+func (f *fixture) createReadOnlyCredentials() clientauth.Credentials {
 	token, _, err := f.admin.CreateToken(makeContext(f.t, harness.WaitTimeout), client.TokenSpec{Role: client.RoleReadOnly, Tenant: "acme"})
 	require.NoError(f.t, err)
-	return auth.Credentials{TLS: f.loadAnonymousCredentials().TLS, Token: token}
+	return clientauth.Credentials{TLS: f.loadAnonymousCredentials().TLS, Token: token}
 }
 
 // runCallers repeats call on callerCount goroutines until ctx is done or isDone, if it is not nil, returns true.

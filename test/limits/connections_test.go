@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/client"
-	"github.com/driftproof/driftproof/internal/security/auth"
+	"github.com/driftproof/driftproof/internal/security/clientauth"
 	"github.com/driftproof/driftproof/internal/tools/localcluster"
 	"github.com/driftproof/driftproof/internal/tools/localcluster/clustertest"
 	"github.com/driftproof/driftproof/test/harness"
@@ -19,7 +19,7 @@ import (
 
 const descriptorLimit, idleConnectionCount = 512, 768
 
-func createTenantCredentials(t *testing.T, admin *client.Client, anonymous auth.Credentials, name string) auth.Credentials {
+func createTenantCredentials(t *testing.T, admin *client.Client, anonymous clientauth.Credentials, name string) clientauth.Credentials {
 	_, err := admin.CreateTenant(makeContext(t), name)
 	require.NoError(t, err)
 	if anonymous.IsSecure() {
@@ -39,7 +39,7 @@ type idleOptions struct {
 }
 
 // requireService writes enough for new log segments and tables, and reads from every running node, all on new connections.
-func (o idleOptions) requireService(t *testing.T, cluster *localcluster.Cluster, credentials auth.Credentials, nodes []*localcluster.Node) {
+func (o idleOptions) requireService(t *testing.T, cluster *localcluster.Cluster, credentials clientauth.Credentials, nodes []*localcluster.Node) {
 	ctx, value := makeContext(t), make([]byte, 1<<20)
 	getContext := func() context.Context {
 		if o.hasTimeoutPerRequest {
@@ -87,7 +87,7 @@ func testIdleConnections(t *testing.T, options idleOptions) {
 	} {
 		t.Run(scenario.name, func(t *testing.T) {
 			cluster := clustertest.Start(t, localcluster.Config{IsSecure: scenario.isSecure, DescriptorLimit: descriptorLimit})
-			anonymous, err := auth.CredentialSource{CAFile: cluster.Security.CAFile}.Load()
+			anonymous, err := clientauth.CredentialSource{CAFile: cluster.Security.CAFile}.Load()
 			require.NoError(t, err)
 			admin := connectClient(t, cluster, cluster.GetNodeCredentials())
 			healthy, leaking := createTenantCredentials(t, admin, anonymous, "healthy"), anonymous

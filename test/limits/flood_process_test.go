@@ -14,7 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/driftproof/driftproof/internal/security/auth"
+	"github.com/driftproof/driftproof/internal/security/clientauth"
 	"github.com/driftproof/driftproof/internal/tools/localcluster"
 )
 
@@ -33,7 +33,7 @@ func runFlood() error {
 	if err := json.NewDecoder(os.Stdin).Decode(&config); err != nil {
 		return err
 	}
-	credentials, err := auth.CredentialSource{CAFile: config.CAFile}.Load()
+	credentials, err := clientauth.CredentialSource{CAFile: config.CAFile}.Load()
 	if err != nil {
 		return err
 	}

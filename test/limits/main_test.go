@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/client"
-	"github.com/driftproof/driftproof/internal/security/auth"
+	"github.com/driftproof/driftproof/internal/security/clientauth"
 	"github.com/driftproof/driftproof/internal/tools/localcluster"
 	"github.com/driftproof/driftproof/internal/tools/localcluster/clustertest"
 	"github.com/driftproof/driftproof/test/harness"
@@ -31,7 +31,7 @@ func makeContext(t *testing.T) context.Context {
 	return ctx
 }
 
-func connectClient(t *testing.T, cluster *localcluster.Cluster, credentials auth.Credentials) *client.Client {
+func connectClient(t *testing.T, cluster *localcluster.Cluster, credentials clientauth.Credentials) *client.Client {
 	connection, err := client.Connect(makeContext(t), cluster.Endpoints(), client.WithTLS(credentials.TLS), client.WithToken(credentials.Token))
 	require.NoError(t, err)
 	t.Cleanup(connection.Close)
@@ -39,7 +39,7 @@ func connectClient(t *testing.T, cluster *localcluster.Cluster, credentials auth
 }
 
 // sendHTTP uses a new connection, and returns the status and the length of the response's body.
-func sendHTTP(ctx context.Context, credentials auth.Credentials, node *localcluster.Node, method, path string, body []byte) (status int, byteCount int64, err error) {
+func sendHTTP(ctx context.Context, credentials clientauth.Credentials, node *localcluster.Node, method, path string, body []byte) (status int, byteCount int64, err error) {
 	response, err := credentials.SendHTTP(ctx, method, node.HTTPAddress, path, bytes.NewReader(body))
 	if err != nil {
 		return 0, 0, err

@@ -29,7 +29,7 @@ import (
 	"github.com/driftproof/driftproof/internal/rpc/batchconn"
 	"github.com/driftproof/driftproof/internal/rpc/framing"
 	"github.com/driftproof/driftproof/internal/rpc/framing/framingtest"
-	"github.com/driftproof/driftproof/internal/security/auth"
+	"github.com/driftproof/driftproof/internal/security/clientauth"
 	"github.com/driftproof/driftproof/internal/tools/localcluster"
 	"github.com/driftproof/driftproof/internal/tools/localcluster/clustertest"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -84,7 +84,7 @@ func startMemoryFixture(t *testing.T) (*memoryFixture, []*caller) {
 	callers := make([]*caller, callerCount)
 	for index := range callers {
 		c := &caller{memoryFixture: f, name: fmt.Sprint("tenant-", index%tenantCount), key: f.keys[index%keyCount]}
-		connection := connectClient(t, f.Cluster, auth.Credentials{})
+		connection := connectClient(t, f.Cluster, clientauth.Credentials{})
 		openTenant := connection.Tenant
 		if index < tenantCount {
 			openTenant = connection.CreateTenant
@@ -181,7 +181,7 @@ func (c *caller) stallGRPC(ctx context.Context) error {
 }
 
 func (c *caller) callHTTP(ctx context.Context, method, path string, body []byte) error {
-	status, _, err := sendHTTP(ctx, auth.Credentials{}, c.Nodes[0], method, "/v1/tenants/"+c.name+path, body)
+	status, _, err := sendHTTP(ctx, clientauth.Credentials{}, c.Nodes[0], method, "/v1/tenants/"+c.name+path, body)
 	if err == nil && status != http.StatusOK {
 		err = fmt.Errorf("the status is %d", status)
 	}

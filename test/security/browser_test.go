@@ -9,13 +9,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/client"
-	"github.com/driftproof/driftproof/internal/security/auth"
+	"github.com/driftproof/driftproof/internal/security/clientauth"
 	"github.com/driftproof/driftproof/internal/tools/localcluster"
 	"github.com/driftproof/driftproof/internal/tools/localcluster/clustertest"
 )
 
 // sendAsBrowser takes "METHOD PATH" and pairs of a header's name and value.
-func sendAsBrowser(t *testing.T, credentials auth.Credentials, node *localcluster.Node, line string, headers ...string) (int, http.Header) {
+func sendAsBrowser(t *testing.T, credentials clientauth.Credentials, node *localcluster.Node, line string, headers ...string) (int, http.Header) {
 	method, path, _ := strings.Cut(line, " ")
 	request, err := http.NewRequestWithContext(t.Context(), method, credentials.FormatURL(node.HTTPAddress, path), nil)
 	require.NoError(t, err)
@@ -46,11 +46,11 @@ func TestUnsecuredNodeRefusesOtherOrigins(t *testing.T) {
 			},
 		} {
 			for _, headers := range variants {
-				status, _ := sendAsBrowser(t, auth.Credentials{}, node, line, headers...)
+				status, _ := sendAsBrowser(t, clientauth.Credentials{}, node, line, headers...)
 				require.Equal(t, isRefused, status == http.StatusForbidden, "%s with %v: %d", line, headers, status)
 			}
 		}
-		status, _ := sendAsBrowser(t, auth.Credentials{}, node, line, "Sec-Fetch-Site", "cross-site", "Sec-Fetch-Dest", "document")
+		status, _ := sendAsBrowser(t, clientauth.Credentials{}, node, line, "Sec-Fetch-Site", "cross-site", "Sec-Fetch-Dest", "document")
 		require.Equal(t, line != "GET /", status == http.StatusForbidden, "a link to %s", line)
 	}
 }

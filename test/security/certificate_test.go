@@ -16,8 +16,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/driftproof/driftproof/client"
-	"github.com/driftproof/driftproof/internal/security/auth"
 	"github.com/driftproof/driftproof/internal/security/certs"
+	"github.com/driftproof/driftproof/internal/security/clientauth"
 	"github.com/driftproof/driftproof/internal/tools/localcluster"
 	"github.com/driftproof/driftproof/internal/tools/localcluster/clustertest"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -94,7 +94,7 @@ func TestNodeOfAnotherClusterIsRefused(t *testing.T) {
 	credentials := f.withCertificate(foreign.Certificates[0])
 	_, err = wire.NewMembershipClient(f.dial(credentials)).Exchange(f.ctx, &wire.Announcement{})
 	require.Equal(t, codes.Unavailable, status.Code(err), "the handshake fails")
-	for _, refused := range []auth.Credentials{credentials, {}} {
+	for _, refused := range []clientauth.Credentials{credentials, {}} {
 		if response, err := refused.SendHTTP(f.ctx, "GET", f.Nodes[0].HTTPAddress, "/healthz", nil); err == nil {
 			require.Equal(t, 400, response.StatusCode, "plaintext")
 			require.NoError(t, response.Body.Close())

@@ -22,8 +22,8 @@ import (
 	"github.com/driftproof/driftproof/client"
 	"github.com/driftproof/driftproof/internal/rpc/batchconn"
 	"github.com/driftproof/driftproof/internal/rpc/framing/framingtest"
-	"github.com/driftproof/driftproof/internal/security/auth"
 	"github.com/driftproof/driftproof/internal/security/certs"
+	"github.com/driftproof/driftproof/internal/security/clientauth"
 	"github.com/driftproof/driftproof/internal/server/apijson"
 	"github.com/driftproof/driftproof/internal/tools/localcluster"
 	"github.com/driftproof/driftproof/internal/tools/localcluster/clustertest"
@@ -44,7 +44,7 @@ type fixture struct {
 	ctx   context.Context
 	admin *client.Client
 	// anonymous trusts the CA and has no identity.
-	anonymous auth.Credentials
+	anonymous clientauth.Credentials
 }
 
 func startFixture(t *testing.T, config localcluster.Config) *fixture {
@@ -54,7 +54,7 @@ func startFixture(t *testing.T, config localcluster.Config) *fixture {
 	f.ctx, cancel = context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
 	var err error
-	f.anonymous, err = auth.CredentialSource{CAFile: f.Security.CAFile}.Load()
+	f.anonymous, err = clientauth.CredentialSource{CAFile: f.Security.CAFile}.Load()
 	require.NoError(t, err)
 	f.admin, err = client.Connect(f.ctx, f.Endpoints(), client.WithCAFile(f.Security.CAFile), client.WithTokenFile(f.Security.AdminTokenFile))
 	require.NoError(t, err)
@@ -71,21 +71,21 @@ func (f *fixture) createTenant(name string) client.TenantInfo {
 	return tenant.Info()
 }
 
-func (f *fixture) withToken(token string) auth.Credentials {
-	return auth.Credentials{TLS: f.anonymous.TLS, Token: token}
+func (f *fixture) withToken(token string) clientauth.Credentials {
+	return clientauth.Credentials{TLS: f.anonymous.TLS, Token: token}
 }
 
-func (f *fixture) createToken(role client.Role, tenant string) (auth.Credentials, uint64) {
+func (f *fixture) createToken(role client.Role, tenant string) (clientauth.Credentials, uint64) {
 	secret, info, err := f.admin.CreateToken(f.ctx, client.TokenSpec{Role: role, Tenant: tenant})
 	require.NoError(f.t, err)
 	return f.withToken(secret), info.ID
 }
 
 // withCertificate presents certificate even if the node does not list its issuer.
-func (f *fixture) withCertificate(certificate tls.Certificate) auth.Credentials {
+func (f *fixture) withCertificate(certificate tls.Certificate) clientauth.Credentials {
 	config := f.anonymous.TLS.Clone()
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &certificate, nil }
-	return auth.Credentials{TLS: config}
+	return clientauth.Credentials{TLS: config}
 }
 
 // createUserCertificate returns a client certificate of the cluster's CA that is not a node's.
@@ -101,14 +101,14 @@ func (f *fixture) createUserCertificate() tls.Certificate {
 	return tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: key}
 }
 
-func (f *fixture) connect(credentials auth.Credentials) *client.Client {
+func (f *fixture) connect(credentials clientauth.Credentials) *client.Client {
 	connection, err := client.Connect(f.ctx, f.Endpoints(), client.WithTLS(credentials.TLS), client.WithToken(credentials.Token))
 	require.NoError(f.t, err)
 	f.t.Cleanup(connection.Close)
 	return connection
 }
 
-func (f *fixture) dial(credentials auth.Credentials) *grpc.ClientConn {
+func (f *fixture) dial(credentials clientauth.Credentials) *grpc.ClientConn {
 	connection, err := grpc.NewClient(f.Nodes[0].Address, credentials.DialOptions()...)
 	require.NoError(f.t, err)
 	f.t.Cleanup(func() { _ = connection.Close() })
@@ -116,7 +116,7 @@ func (f *fixture) dial(credentials auth.Credentials) *grpc.ClientConn {
 }
 
 // sendHTTP takes "METHOD PATH [BODY]", and returns the error code or "ok", and the body.
-func (f *fixture) sendHTTP(node *localcluster.Node, credentials auth.Credentials, request string) (code, body string) {
+func (f *fixture) sendHTTP(node *localcluster.Node, credentials clientauth.Credentials, request string) (code, body string) {
 	fields := strings.SplitN(request+" ", " ", 3)
 	response, err := credentials.SendHTTP(f.ctx, fields[0], node.HTTPAddress, fields[1], strings.NewReader(strings.TrimSpace(fields[2])))
 	require.NoError(f.t, err, request)
@@ -132,7 +132,7 @@ func (f *fixture) sendHTTP(node *localcluster.Node, credentials auth.Credentials
 }
 
 // sendWire sends one request on a new stream. It converts the stream's refusal to a response.
-func (f *fixture) sendWire(credentials auth.Credentials, request *wire.Request) *wire.Response {
+func (f *fixture) sendWire(credentials clientauth.Credentials, request *wire.Request) *wire.Response {
 	stream, err := framingtest.Open(f.ctx, f.t, credentials.NewDialer(), f.Nodes[0].Address, batchconn.ServiceName)
 	if err != nil {
 		require.Equal(f.t, unauthenticated, classifyGRPC(err), "%v", err)

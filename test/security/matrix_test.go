@@ -25,7 +25,7 @@ import (
 	_ "github.com/driftproof/driftproof/api/driftproof/v1"
 	"github.com/driftproof/driftproof/client"
 	"github.com/driftproof/driftproof/internal/rpc/transport"
-	"github.com/driftproof/driftproof/internal/security/auth"
+	"github.com/driftproof/driftproof/internal/security/clientauth"
 	"github.com/driftproof/driftproof/internal/tools/localcluster"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -114,7 +114,7 @@ func findAudience(name protoreflect.Name) audience {
 type caller struct {
 	*fixture
 	name        string
-	credentials auth.Credentials
+	credentials clientauth.Credentials
 	connection  *grpc.ClientConn
 	own         client.TenantInfo
 }
@@ -211,8 +211,8 @@ func TestEveryEndpointWithEveryCredential(t *testing.T) {
 	f := startFixture(t, localcluster.Config{NodeCount: 1})
 	own := f.createTenant("own")
 	f.createTenant("other")
-	unknownSecret, _ := auth.GenerateSecret()
-	credentials := map[string]auth.Credentials{
+	unknownSecret, _ := clientauth.GenerateSecret()
+	credentials := map[string]clientauth.Credentials{
 		"none": f.anonymous, "malformed": f.withToken("password"), "unknown": f.withToken(unknownSecret),
 		"user-certificate": f.withCertificate(f.createUserCertificate()), "node": f.GetNodeCredentials(),
 	}

@@ -10,7 +10,7 @@ import (
 
 	pb "github.com/driftproof/driftproof/api/driftproof/v1"
 	"github.com/driftproof/driftproof/client"
-	"github.com/driftproof/driftproof/internal/security/auth"
+	"github.com/driftproof/driftproof/internal/security/clientauth"
 	"github.com/driftproof/driftproof/internal/tools/localcluster"
 )
 
@@ -60,7 +60,7 @@ func TestReadAllTokenSharesSnapshotsOnlyWithItsRole(t *testing.T) {
 	owner, _ := f.createToken(client.RoleReadOnly, "own")
 	billing, _ := f.createToken(client.RoleReadAll, "")
 	rotated, _ := f.createToken(client.RoleReadAll, "")
-	for _, test := range []struct{ creator, refused, permitted auth.Credentials }{
+	for _, test := range []struct{ creator, refused, permitted clientauth.Credentials }{
 		{administrator, billing, administrator}, {administrator, owner, administrator},
 		{owner, billing, owner}, {billing, owner, rotated}, {billing, owner, administrator},
 	} {

@@ -13,7 +13,7 @@ import (
 
 	pb "github.com/driftproof/driftproof/api/driftproof/v1"
 	"github.com/driftproof/driftproof/client"
-	"github.com/driftproof/driftproof/internal/security/auth"
+	"github.com/driftproof/driftproof/internal/security/clientauth"
 	"github.com/driftproof/driftproof/internal/testing/faults"
 	"github.com/driftproof/driftproof/internal/tools/localcluster"
 	"github.com/driftproof/driftproof/internal/tools/localcluster/clustertest"
@@ -49,12 +49,12 @@ func (f *fixture) blockPeers(node *localcluster.Node, peers ...*localcluster.Nod
 }
 
 // probeToken returns the code of a request that needs no shard.
-func (f *fixture) probeToken(node *localcluster.Node, credentials auth.Credentials) string {
+func (f *fixture) probeToken(node *localcluster.Node, credentials clientauth.Credentials) string {
 	code, _ := f.sendHTTP(node, credentials, "GET /metrics")
 	return code
 }
 
-func (f *fixture) waitForCode(node *localcluster.Node, credentials auth.Credentials, expected string) {
+func (f *fixture) waitForCode(node *localcluster.Node, credentials clientauth.Credentials, expected string) {
 	require.Eventually(f.t, func() bool { return f.probeToken(node, credentials) == expected }, testTimeout/2, pollInterval, "expected %s", expected)
 }
 

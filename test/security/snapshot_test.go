@@ -10,12 +10,12 @@ import (
 
 	pb "github.com/driftproof/driftproof/api/driftproof/v1"
 	"github.com/driftproof/driftproof/client"
-	"github.com/driftproof/driftproof/internal/security/auth"
+	"github.com/driftproof/driftproof/internal/security/clientauth"
 	"github.com/driftproof/driftproof/internal/tools/localcluster"
 )
 
 // requireSnapshotRefusal requests a snapshot through the Go client, gRPC and HTTP.
-func (f *fixture) requireSnapshotRefusal(credentials auth.Credentials, tenant client.TenantInfo, ttl time.Duration, at client.Timestamp, expectedPattern string) {
+func (f *fixture) requireSnapshotRefusal(credentials clientauth.Credentials, tenant client.TenantInfo, ttl time.Duration, at client.Timestamp, expectedPattern string) {
 	f.t.Helper()
 	_, err := f.connect(credentials).OpenTenant(tenant).CreateSnapshot(f.ctx, ttl, client.At(at))
 	require.Regexp(f.t, expectedPattern, err)
@@ -37,7 +37,7 @@ func TestTokenManagesNoSnapshotOfAnotherIncarnation(t *testing.T) {
 	secondCredentials, _ := f.createToken(client.RoleReadOnly, "own")
 
 	for _, test := range []struct {
-		credentials auth.Credentials
+		credentials clientauth.Credentials
 		own, other  client.TenantInfo
 	}{{secondCredentials, second, first}, {firstCredentials, first, second}} {
 		f.requireSnapshotRefusal(test.credentials, test.own, time.Hour, test.other.CreatedAt, "tenant_not_found")

@@ -15,7 +15,7 @@ import (
 	reflectionpb "google.golang.org/grpc/reflection/grpc_reflection_v1"
 
 	"github.com/driftproof/driftproof/client"
-	"github.com/driftproof/driftproof/internal/security/auth"
+	"github.com/driftproof/driftproof/internal/security/clientauth"
 	"github.com/driftproof/driftproof/internal/tools/localcluster"
 	"github.com/driftproof/driftproof/internal/tools/localcluster/clustertest"
 )
@@ -77,7 +77,7 @@ func TestKnownTokenWorksWithoutCatalog(t *testing.T) {
 	require.Equal(t, "ok", code)
 	f.Nodes[1].Kill()
 	f.Nodes[2].Kill()
-	unknownSecret, _ := auth.GenerateSecret()
+	unknownSecret, _ := clientauth.GenerateSecret()
 	require.Eventually(t, func() bool {
 		code, _ := f.sendHTTP(survivor, f.withToken(unknownSecret), "GET /metrics")
 		return code == "unavailable"

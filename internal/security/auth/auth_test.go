@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/internal/rpc/batchconn"
+	"github.com/driftproof/driftproof/internal/security/clientauth"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -64,7 +65,7 @@ func startAuthenticator(t *testing.T, catalog *memoryCatalog) *Authenticator {
 }
 
 func newCreation() (string, *wire.TokenCreation) {
-	secret, hash := GenerateSecret()
+	secret, hash := clientauth.GenerateSecret()
 	return secret, &wire.TokenCreation{Hash: hash, Token: &wire.Token{Role: wire.TokenRole_TOKEN_ROLE_ADMIN}}
 }
 
@@ -80,7 +81,7 @@ func TestUnknownTokensShareCatalogReads(t *testing.T) {
 		var callers sync.WaitGroup
 		for range 2000 {
 			callers.Go(func() {
-				secret, _ := GenerateSecret()
+				secret, _ := clientauth.GenerateSecret()
 				assert.Equal(t, wire.Code_CODE_UNAUTHENTICATED, authenticate(t, a, secret))
 			})
 			time.Sleep(time.Second / 2000)

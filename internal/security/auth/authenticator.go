@@ -20,6 +20,7 @@ import (
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/kvclient"
 	"github.com/driftproof/driftproof/internal/security/certs"
+	"github.com/driftproof/driftproof/internal/security/clientauth"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -326,5 +327,5 @@ func parseAuthorization(headers []string) (secret string, err error) {
 	} else if !strings.EqualFold(scheme, "Bearer") {
 		return "", wire.Errorf(wire.Code_CODE_UNAUTHENTICATED, "the scheme of the Authorization header is neither Bearer nor Basic")
 	}
-	return secret, ValidateSecret(secret)
+	return secret, clientauth.ValidateSecret(secret)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/internal/kvclient"
+	"github.com/driftproof/driftproof/internal/security/clientauth"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -33,7 +34,7 @@ func TestEachTenantAndClusterRoleHasItsOwnLimit(t *testing.T) {
 		a := NewAuthenticator(config)
 		applyTenantTokens(t, a.table, deletedTenantCount)
 		createToken := func(token *wire.Token) error {
-			_, hash := GenerateSecret()
+			_, hash := clientauth.GenerateSecret()
 			_, err := a.createToken(t.Context(), &wire.TokenCreation{Hash: hash, Token: token})
 			return err
 		}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/security/clientauth"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -83,7 +84,7 @@ func (a *Authenticator) RevokeAndConfirm(ctx context.Context, caller *Principal,
 func (a *Authenticator) logChange(caller, changed *Principal) {
 	token := changed.token
 	a.config.Logger.Info("changed a token", "token_id", token.Id, "revoked", changed.isRevoked(),
-		"role", FormatRole(token.Role), "tenant_id", token.Tenant.GetId(), "caller_token_id", caller.token.GetId())
+		"role", clientauth.FormatRole(token.Role), "tenant_id", token.Tenant.GetId(), "caller_token_id", caller.token.GetId())
 }
 
 func validateCreation(creation *wire.TokenCreation) error {
@@ -93,12 +94,12 @@ func validateCreation(creation *wire.TokenCreation) error {
 	switch {
 	case len(creation.GetHash()) != len(tokenHash{}):
 		return wire.InvalidArgumentf("the hash has %d bytes, expected %d", len(creation.GetHash()), len(tokenHash{}))
-	case roleNames[role] == "":
+	case clientauth.RoleNames[role] == "":
 		return wire.InvalidArgumentf("role %d is unknown", role)
 	case needsTenant && token.Tenant == nil:
-		return wire.InvalidArgumentf("a token with the role %s requires a tenant", FormatRole(role))
+		return wire.InvalidArgumentf("a token with the role %s requires a tenant", clientauth.FormatRole(role))
 	case !needsTenant && token.Tenant != nil:
-		return wire.InvalidArgumentf("a token with the role %s cannot be limited to a tenant", FormatRole(role))
+		return wire.InvalidArgumentf("a token with the role %s cannot be limited to a tenant", clientauth.FormatRole(role))
 	case len(token.Description) > maxDescriptionBytes:
 		return wire.Errorf(wire.Code_CODE_TOO_LARGE, "the description has %d bytes; the limit is %d", len(token.Description), maxDescriptionBytes)
 	}
@@ -149,7 +150,7 @@ func (a *Authenticator) checkLimit(token *wire.Token) error {
 	if activeCount < maxTokensPerOwner {
 		return nil
 	}
-	owner := "the role " + FormatRole(token.Role)
+	owner := "the role " + clientauth.FormatRole(token.Role)
 	if token.Tenant != nil {
 		owner = fmt.Sprintf("tenant %q", token.Tenant.Name)
 	}

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/security/clientauth"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -108,7 +109,7 @@ func authorizeFields[Message any](principal *Principal, rules []fieldRule[Messag
 	for _, rule := range rules {
 		if rule.isSet(message) && !principal.permits(rule.access, false) {
 			return wire.Errorf(wire.Code_CODE_PERMISSION_DENIED, "token %d has the role %s, which does not permit the field %s",
-				principal.token.Id, FormatRole(principal.token.Role), rule.name)
+				principal.token.Id, clientauth.FormatRole(principal.token.Role), rule.name)
 		}
 	}
 	return nil

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/security/clientauth"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -114,7 +115,7 @@ func setField[Message proto.Message](message Message, name protoreflect.Name) Me
 }
 
 func TestRestrictedFieldsAreRefused(t *testing.T) {
-	for role := range roleNames {
+	for role := range clientauth.RoleNames {
 		principal := newTokenPrincipal(role)
 		checkCode := func(name protoreflect.Name, access Access, request *wire.Request) {
 			expected := wire.Code_CODE_PERMISSION_DENIED
@@ -150,7 +151,7 @@ func TestOnlyReadersOfATenantReceiveItsKeys(t *testing.T) {
 	handle := func(*wire.Request) *wire.Response {
 		return &wire.Response{Route: route, Value: wire.Marshal(&wire.Directory{Routes: []*wire.Route{route}})}
 	}
-	for role := range roleNames {
+	for role := range clientauth.RoleNames {
 		mayRead := role == wire.TokenRole_TOKEN_ROLE_ADMIN || role == wire.TokenRole_TOKEN_ROLE_READ_ALL
 		directory := sendGuarded(t, newTokenPrincipal(role), &wire.Request{Operation: wire.Operation_OPERATION_DIRECTORY}, handle)
 		assert.Equal(t, mayRead, strings.Contains(directory.String(), "confidential"), "directory of %s", role)

@@ -13,6 +13,7 @@ import (
 	"github.com/driftproof/driftproof/internal/base/hlc"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/kvclient"
+	"github.com/driftproof/driftproof/internal/security/clientauth"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -157,9 +158,9 @@ func (p *Principal) describeDenial(access Access) error {
 		return ErrNodeOnly
 	case tenant != nil:
 		return wire.Errorf(wire.Code_CODE_PERMISSION_DENIED, "token %d permits only %s access to tenant %q with ID %d",
-			p.token.Id, FormatRole(p.token.Role), tenant.Name, tenant.Id)
+			p.token.Id, clientauth.FormatRole(p.token.Role), tenant.Name, tenant.Id)
 	default:
 		return wire.Errorf(wire.Code_CODE_PERMISSION_DENIED, "token %d has the role %s, which does not permit the request",
-			p.token.Id, FormatRole(p.token.Role))
+			p.token.Id, clientauth.FormatRole(p.token.Role))
 	}
 }

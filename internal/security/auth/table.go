@@ -3,6 +3,7 @@ package auth
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -16,6 +17,9 @@ import (
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/wire"
 )
+
+// tokenHash needs no salt and no stretching, because a secret is random.
+type tokenHash [sha256.Size]byte
 
 // The tokens are an append-only log in the catalog, so a reader fetches only what it has not seen.
 const (

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/client"
-	"github.com/driftproof/driftproof/internal/security/auth"
+	"github.com/driftproof/driftproof/internal/security/clientauth"
 	"github.com/driftproof/driftproof/internal/testing/history"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -19,7 +19,7 @@ import (
 // Target is the Driftproof cluster that a workload runs on.
 type Target struct {
 	Endpoints   []string
-	Credentials auth.Credentials
+	Credentials clientauth.Credentials
 	// RunID is part of every tenant name, so runs never meet. The processes of one run share it.
 	// A single process may leave it empty for a random one.
 	RunID string

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/security/auth"
+	"github.com/driftproof/driftproof/internal/security/clientauth"
 )
 
 // PortsPerNode is how many consecutive ports a node takes: gRPC, then HTTP.
@@ -52,7 +52,7 @@ type Config struct {
 	OnExit func(error)
 
 	// credentials are set by Start.
-	credentials auth.Credentials
+	credentials clientauth.Credentials
 }
 
 // normalize validates c, and makes its paths absolute so that commands work from any directory.

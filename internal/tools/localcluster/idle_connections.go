@@ -11,7 +11,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/base/task"
 	"github.com/driftproof/driftproof/internal/rpc/batchconn"
-	"github.com/driftproof/driftproof/internal/security/auth"
+	"github.com/driftproof/driftproof/internal/security/clientauth"
 )
 
 const (
@@ -24,7 +24,7 @@ const (
 // HoldIdleConnections acts as a client that leaks count connections, and replaces those that the node closes. Equal parts
 // stop before their first byte on either port, after the HTTP/2 preface, after one HTTP request, and after the hello of
 // a stream. It returns once each has been attempted. release closes them all.
-func (n *Node) HoldIdleConnections(ctx context.Context, credentials auth.Credentials, count int) (release func()) {
+func (n *Node) HoldIdleConnections(ctx context.Context, credentials clientauth.Credentials, count int) (release func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	request := fmt.Sprintf("GET /endpoints HTTP/1.1\r\nHost: %s\r\nAuthorization: Bearer %s\r\n\r\n", n.HTTPAddress, credentials.Token)
 	http2TLS := credentials.TLS.Clone()

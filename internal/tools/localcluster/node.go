@@ -15,7 +15,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/driftproof/driftproof/internal/security/auth"
+	"github.com/driftproof/driftproof/internal/security/clientauth"
 	"github.com/driftproof/driftproof/internal/storage/bootmemory"
 	"github.com/driftproof/driftproof/internal/storage/datadir"
 )
@@ -38,7 +38,7 @@ type Node struct {
 	Command       []string `json:"command"`
 
 	logger      *slog.Logger
-	credentials auth.Credentials
+	credentials clientauth.Credentials
 	onExit      func(error)
 	// mutex serializes starting and ending the process with changes to the data directory.
 	mutex sync.Mutex

@@ -10,8 +10,8 @@ import (
 	"slices"
 
 	"github.com/driftproof/driftproof/client"
-	"github.com/driftproof/driftproof/internal/security/auth"
 	"github.com/driftproof/driftproof/internal/security/certs"
+	"github.com/driftproof/driftproof/internal/security/clientauth"
 )
 
 // SecurityFiles are the paths of a secured cluster. They are empty for an unsecured one.
@@ -54,7 +54,7 @@ func (c *Cluster) createCertificates() (err error) {
 	if err := certs.CreateNode(c.Security.CADirectory, c.Security.CertDirectory, []string{"127.0.0.1", "localhost"}, certs.DefaultNodeLifetime); err != nil {
 		return err
 	}
-	c.config.credentials, err = auth.CredentialSource{CertDirectory: c.Security.CertDirectory}.Load()
+	c.config.credentials, err = clientauth.CredentialSource{CertDirectory: c.Security.CertDirectory}.Load()
 	return err
 }
 
@@ -76,4 +76,4 @@ func (c *Cluster) createAdminToken(ctx context.Context) error {
 }
 
 // GetNodeCredentials returns credentials that permit everything. They are zero for an unsecured cluster.
-func (c *Cluster) GetNodeCredentials() auth.Credentials { return c.config.credentials }
+func (c *Cluster) GetNodeCredentials() clientauth.Credentials { return c.config.credentials }

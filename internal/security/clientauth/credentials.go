@@ -1,4 +1,5 @@
-package auth
+// Package clientauth is the client's end of authentication: its credentials, and the text of tokens and roles. Package auth is the node's end.
+package clientauth
 
 import (
 	"context"

@@ -1,4 +1,4 @@
-package auth
+package clientauth
 
 import (
 	"crypto/rand"
@@ -16,9 +16,6 @@ const (
 	// secretLength covers 26 base32 characters, which are 130 random bits.
 	secretLength = len(secretPrefix) + 26
 )
-
-// tokenHash needs no salt and no stretching, because a secret is random.
-type tokenHash [sha256.Size]byte
 
 // GenerateSecret returns the text of a new token, and the hash to store.
 func GenerateSecret() (secret string, hash []byte) {
@@ -50,7 +47,8 @@ func RedactSecrets(text string) string {
 	return secretPattern.ReplaceAllLiteralString(text, secretPrefix+"REDACTED")
 }
 
-var roleNames = map[wire.TokenRole]string{
+// RoleNames has the documented name of each role that this version knows.
+var RoleNames = map[wire.TokenRole]string{
 	wire.TokenRole_TOKEN_ROLE_ADMIN:      "admin",
 	wire.TokenRole_TOKEN_ROLE_READ_WRITE: "read-write",
 	wire.TokenRole_TOKEN_ROLE_READ_ONLY:  "read-only",
@@ -60,7 +58,7 @@ var roleNames = map[wire.TokenRole]string{
 
 // FormatRole returns the documented name of role.
 func FormatRole(role wire.TokenRole) string {
-	if name, isKnown := roleNames[role]; isKnown {
+	if name, isKnown := RoleNames[role]; isKnown {
 		return name
 	}
 	return fmt.Sprintf("unknown-%d", role)
@@ -68,7 +66,7 @@ func FormatRole(role wire.TokenRole) string {
 
 // ParseRole is the inverse of FormatRole.
 func ParseRole(text string) (wire.TokenRole, error) {
-	for role, name := range roleNames {
+	for role, name := range RoleNames {
 		if name == text {
 			return role, nil
 		}
