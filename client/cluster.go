@@ -24,6 +24,8 @@ type Status struct {
 	RecoveryWaits []RecoveryWait
 	// IsCatalogUnavailable is set if only the nodes and the shards are known. SafePoint, the versions and the measurements are then zero.
 	IsCatalogUnavailable bool
+	// IsBalancingPaused is set by PauseBalancing.
+	IsBalancingPaused bool
 }
 
 // NodeStatus describes one node.
@@ -62,6 +64,7 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 		SafePoint:                 Timestamp(status.GetSafePoint()),
 		RecoveryWaits:             convertSlice(status.GetRecoveryWaits(), convertRecoveryWait),
 		IsCatalogUnavailable:      status.GetCatalogUnavailable(),
+		IsBalancingPaused:         status.GetBalancingPaused(),
 		Health:                    convertHealth(status.GetHealth()),
 	}, nil
 }

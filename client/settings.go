@@ -12,12 +12,14 @@ type Settings struct {
 	Retention time.Duration
 	// TenantLimits is in operations a second. An absent tenant is unlimited.
 	TenantLimits map[TenantID]float64
+	// IsBalancingPaused is set by PauseBalancing.
+	IsBalancingPaused bool
 }
 
 // GetSettings returns the current settings.
 func (c *Client) GetSettings(ctx context.Context) (Settings, error) {
 	stored, err := c.session.GetSettings(ctx)
-	settings := Settings{Retention: time.Duration(stored.GetRetentionNs()), TenantLimits: map[TenantID]float64{}}
+	settings := Settings{Retention: time.Duration(stored.GetRetentionNs()), TenantLimits: map[TenantID]float64{}, IsBalancingPaused: stored.GetBalancingPaused()}
 	for _, limit := range stored.GetLimits() {
 		settings.TenantLimits[TenantID(limit.TenantId)] = limit.Rate
 	}
@@ -37,5 +39,18 @@ func (c *Client) SetRetention(ctx context.Context, retention time.Duration) erro
 func (c *Client) SetTenantLimit(ctx context.Context, tenant TenantID, rate float64) error {
 	return wrapError(ctx, c.session.ChangeSettings(ctx, &wire.ChangeSettingsRequest{
 		Change: &wire.ChangeSettingsRequest_Limit{Limit: &wire.TenantRate{TenantId: uint64(tenant), Rate: rate}},
+	}))
+}
+
+// PauseBalancing stops merges, splits for load, and the moves and leader transfers that even out the nodes, until ResumeBalancing.
+// Repairs, drains, decommissions and splits for size continue, and a move that has begun completes.
+func (c *Client) PauseBalancing(ctx context.Context) error { return c.setBalancingPaused(ctx, true) }
+
+// ResumeBalancing undoes PauseBalancing.
+func (c *Client) ResumeBalancing(ctx context.Context) error { return c.setBalancingPaused(ctx, false) }
+
+func (c *Client) setBalancingPaused(ctx context.Context, isPaused bool) error {
+	return wrapError(ctx, c.session.ChangeSettings(ctx, &wire.ChangeSettingsRequest{
+		Change: &wire.ChangeSettingsRequest_BalancingPaused{BalancingPaused: isPaused},
 	}))
 }

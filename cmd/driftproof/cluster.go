@@ -16,7 +16,8 @@ import (
 func newClusterCommand() *cobra.Command {
 	command := newGroupCommand("cluster", "Inspect the cluster, and manage its nodes and shards", newClusterStatusCommand(), newClusterCheckCommand(),
 		newClusterShardsCommand(), newClusterSplitCommand(), newClusterDrainCommand(), newClusterUndrainCommand(), newClusterDecommissionCommand(),
-		newClusterDeclareLostCommand(), newClusterRebuildCommand(), newClusterSetRetentionCommand(), newClusterUpgradeCommand())
+		newClusterDeclareLostCommand(), newClusterRebuildCommand(), newClusterSetRetentionCommand(), newClusterUpgradeCommand(),
+		newClusterPauseBalancingCommand(), newClusterResumeBalancingCommand())
 	command.SuggestFor = []string{"status", "drain", "decommission"}
 	return command
 }
@@ -47,6 +48,7 @@ func newStatusDocument(status client.Status) apijson.Status {
 		UnderReplicatedShardCount: uint64(status.UnderReplicatedShardCount),
 		RecoveryWaits:             newRecoveryWaitDocuments(status.RecoveryWaits),
 		IsCatalogUnavailable:      status.IsCatalogUnavailable,
+		IsBalancingPaused:         status.IsBalancingPaused,
 		SafePoint:                 status.SafePoint,
 	}
 	for index, node := range status.Nodes {

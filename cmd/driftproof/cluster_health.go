@@ -81,6 +81,9 @@ func formatHealth(status client.Status) table {
 	if status.IsCatalogUnavailable {
 		rows = nil
 	}
+	if status.IsBalancingPaused {
+		rows.addRow("Balancing:", "paused until 'driftproof cluster resume-balancing'")
+	}
 	if health.OverloadedRate > 0 {
 		rows.addRow("Overloaded:", fmt.Sprintf("%.0f/s refused", health.OverloadedRate))
 	}

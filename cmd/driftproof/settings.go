@@ -35,6 +35,36 @@ func newClusterSetRetentionCommand() *cobra.Command {
 	return command
 }
 
+func newClusterPauseBalancingCommand() *cobra.Command {
+	return addBalancingChange(&cobra.Command{
+		Use: "pause-balancing", Short: "Stop the splits, merges and moves that only even out the nodes",
+		Long: "Stop merges, splits for load, and the moves and leader transfers that even out the nodes, until 'cluster resume-balancing'.\n" +
+			"Repairs, drains, decommissions and splits for size continue, and a move that has begun completes.",
+	}, true)
+}
+
+func newClusterResumeBalancingCommand() *cobra.Command {
+	return addBalancingChange(&cobra.Command{Use: "resume-balancing", Short: "Undo 'cluster pause-balancing'"}, false)
+}
+
+func addBalancingChange(command *cobra.Command, isPaused bool) *cobra.Command {
+	flags := addClientFlags(command, defaultTimeout)
+	command.Args = requireArguments
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		return flags.runConnected(command, func(ctx context.Context, cluster *connection) error {
+			changeSetting, message := cluster.ResumeBalancing, "Balancing is running."
+			if isPaused {
+				changeSetting, message = cluster.PauseBalancing, "Balancing is paused."
+			}
+			if err := changeSetting(ctx); err != nil {
+				return err
+			}
+			return cluster.printResult(map[string]bool{"balancing_paused": isPaused}, table{{message}})
+		})
+	}
+	return command
+}
+
 type limitDocument struct {
 	Name string          `json:"name"`
 	ID   client.TenantID `json:"id,string"`

@@ -110,7 +110,7 @@ func (s *grpcService) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*p
 			UnderReplicatedShardCount: uint32(status.GetUnderReplicatedShardCount()),
 			SafePoint:                 status.GetSafePoint(),
 		}
-		response.CatalogUnavailable = status.GetCatalogUnavailable()
+		response.CatalogUnavailable, response.BalancingPaused = status.GetCatalogUnavailable(), status.GetBalancingPaused()
 		health := status.GetHealth()
 		response.Health, response.HealthSummary, response.Warnings = health.GetState().FormatName(), health.GetSummary(), health.GetWarnings()
 		for _, wait := range status.GetRecoveryWaits() {

@@ -1882,8 +1882,10 @@ type ClusterStatus struct {
 	CatalogUnavailable bool `protobuf:"varint,81,opt,name=catalog_unavailable,json=catalogUnavailable,proto3" json:"catalog_unavailable,omitempty"`
 	// The controller has asked the nodes after the request. One of cluster version 2 answers from earlier reports.
 	HasNewEvidence bool `protobuf:"varint,82,opt,name=has_new_evidence,json=hasNewEvidence,proto3" json:"has_new_evidence,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// That of Settings.
+	BalancingPaused bool `protobuf:"varint,120,opt,name=balancing_paused,json=balancingPaused,proto3" json:"balancing_paused,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -1989,6 +1991,13 @@ func (x *ClusterStatus) GetCatalogUnavailable() bool {
 func (x *ClusterStatus) GetHasNewEvidence() bool {
 	if x != nil {
 		return x.HasNewEvidence
+	}
+	return false
+}
+
+func (x *ClusterStatus) GetBalancingPaused() bool {
+	if x != nil {
+		return x.BalancingPaused
 	}
 	return false
 }
@@ -3909,7 +3918,7 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\x04mode\x18\b \x01(\x0e2 .driftproof.internal.v1.NodeModeR\x04mode\x12O\n" +
 	"\x0fcluster_version\x18F \x01(\v2&.driftproof.internal.v1.ClusterVersionR\x0eclusterVersion\x12:\n" +
 	"\x06health\x18\t \x01(\v2\".driftproof.internal.v1.NodeHealthR\x06health\x12,\n" +
-	"\x12affected_shard_ids\x187 \x03(\x04R\x10affectedShardIds\"\xd9\x04\n" +
+	"\x12affected_shard_ids\x187 \x03(\x04R\x10affectedShardIds\"\x84\x05\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x128\n" +
@@ -3924,7 +3933,8 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\x06health\x18\a \x01(\v2%.driftproof.internal.v1.ClusterHealthR\x06health\x12K\n" +
 	"\x0erecovery_waits\x18P \x03(\v2$.driftproof.internal.v1.RecoveryWaitR\rrecoveryWaits\x12/\n" +
 	"\x13catalog_unavailable\x18Q \x01(\bR\x12catalogUnavailable\x12(\n" +
-	"\x10has_new_evidence\x18R \x01(\bR\x0ehasNewEvidence\"?\n" +
+	"\x10has_new_evidence\x18R \x01(\bR\x0ehasNewEvidence\x12)\n" +
+	"\x10balancing_paused\x18x \x01(\bR\x0fbalancingPaused\"?\n" +
 	"\vJoinRequest\x120\n" +
 	"\x04node\x18\x01 \x01(\v2\x1c.driftproof.internal.v1.NodeR\x04node\"\x91\x01\n" +
 	"\x10DirectoryVersion\x12\x14\n" +

@@ -251,9 +251,11 @@ type Settings struct {
 	Version     uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	RetentionNs int64  `protobuf:"varint,2,opt,name=retention_ns,json=retentionNs,proto3" json:"retention_ns,omitempty"`
 	// In tenant_id order. Every rate is positive.
-	Limits        []*TenantRate `protobuf:"bytes,3,rep,name=limits,proto3" json:"limits,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Limits []*TenantRate `protobuf:"bytes,3,rep,name=limits,proto3" json:"limits,omitempty"`
+	// The controller starts only the actions that repair, drain or bound the size of a shard. From cluster version 4.
+	BalancingPaused bool `protobuf:"varint,20,opt,name=balancing_paused,json=balancingPaused,proto3" json:"balancing_paused,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -307,6 +309,13 @@ func (x *Settings) GetLimits() []*TenantRate {
 	return nil
 }
 
+func (x *Settings) GetBalancingPaused() bool {
+	if x != nil {
+		return x.BalancingPaused
+	}
+	return false
+}
+
 type GetSettingsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -349,6 +358,7 @@ type ChangeSettingsRequest struct {
 	//
 	//	*ChangeSettingsRequest_RetentionNs
 	//	*ChangeSettingsRequest_Limit
+	//	*ChangeSettingsRequest_BalancingPaused
 	Change isChangeSettingsRequest_Change `protobuf_oneof:"change"`
 	// The change is skipped unless a restore of the cluster is incomplete.
 	// Cluster version 2 ignores this field, and lets only one command work on a restore.
@@ -412,6 +422,15 @@ func (x *ChangeSettingsRequest) GetLimit() *TenantRate {
 	return nil
 }
 
+func (x *ChangeSettingsRequest) GetBalancingPaused() bool {
+	if x != nil {
+		if x, ok := x.Change.(*ChangeSettingsRequest_BalancingPaused); ok {
+			return x.BalancingPaused
+		}
+	}
+	return false
+}
+
 func (x *ChangeSettingsRequest) GetIsFromRestore() bool {
 	if x != nil {
 		return x.IsFromRestore
@@ -432,9 +451,15 @@ type ChangeSettingsRequest_Limit struct {
 	Limit *TenantRate `protobuf:"bytes,2,opt,name=limit,proto3,oneof"`
 }
 
+type ChangeSettingsRequest_BalancingPaused struct {
+	BalancingPaused bool `protobuf:"varint,20,opt,name=balancing_paused,json=balancingPaused,proto3,oneof"`
+}
+
 func (*ChangeSettingsRequest_RetentionNs) isChangeSettingsRequest_Change() {}
 
 func (*ChangeSettingsRequest_Limit) isChangeSettingsRequest_Change() {}
+
+func (*ChangeSettingsRequest_BalancingPaused) isChangeSettingsRequest_Change() {}
 
 // NodeMetrics is a node's latest measurement of itself.
 type NodeMetrics struct {
@@ -1221,15 +1246,17 @@ const file_internal_wire_monitor_proto_rawDesc = "" +
 	"\frequest_rate\x18\x02 \x01(\x02R\vrequestRate\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\x12\x12\n" +
-	"\x04name\x18\x04 \x01(\tR\x04name\"\x83\x01\n" +
+	"\x04name\x18\x04 \x01(\tR\x04name\"\xae\x01\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12!\n" +
 	"\fretention_ns\x18\x02 \x01(\x03R\vretentionNs\x12:\n" +
-	"\x06limits\x18\x03 \x03(\v2\".driftproof.internal.v1.TenantRateR\x06limits\"\x14\n" +
-	"\x12GetSettingsRequest\"\xaa\x01\n" +
+	"\x06limits\x18\x03 \x03(\v2\".driftproof.internal.v1.TenantRateR\x06limits\x12)\n" +
+	"\x10balancing_paused\x18\x14 \x01(\bR\x0fbalancingPaused\"\x14\n" +
+	"\x12GetSettingsRequest\"\xd7\x01\n" +
 	"\x15ChangeSettingsRequest\x12#\n" +
 	"\fretention_ns\x18\x01 \x01(\x03H\x00R\vretentionNs\x12:\n" +
-	"\x05limit\x18\x02 \x01(\v2\".driftproof.internal.v1.TenantRateH\x00R\x05limit\x12&\n" +
+	"\x05limit\x18\x02 \x01(\v2\".driftproof.internal.v1.TenantRateH\x00R\x05limit\x12+\n" +
+	"\x10balancing_paused\x18\x14 \x01(\bH\x00R\x0fbalancingPaused\x12&\n" +
 	"\x0fis_from_restore\x18\x03 \x01(\bR\risFromRestoreB\b\n" +
 	"\x06change\"\xce\x06\n" +
 	"\vNodeMetrics\x12)\n" +
@@ -1380,6 +1407,7 @@ func file_internal_wire_monitor_proto_init() {
 	file_internal_wire_monitor_proto_msgTypes[5].OneofWrappers = []any{
 		(*ChangeSettingsRequest_RetentionNs)(nil),
 		(*ChangeSettingsRequest_Limit)(nil),
+		(*ChangeSettingsRequest_BalancingPaused)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

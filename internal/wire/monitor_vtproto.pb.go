@@ -84,6 +84,7 @@ func (m *Settings) CloneVT() *Settings {
 	r := new(Settings)
 	r.Version = m.Version
 	r.RetentionNs = m.RetentionNs
+	r.BalancingPaused = m.BalancingPaused
 	if rhs := m.Limits; rhs != nil {
 		tmpContainer := make([]*TenantRate, len(rhs))
 		for k, v := range rhs {
@@ -155,6 +156,15 @@ func (m *ChangeSettingsRequest_Limit) CloneVT() isChangeSettingsRequest_Change {
 	}
 	r := new(ChangeSettingsRequest_Limit)
 	r.Limit = m.Limit.CloneVT()
+	return r
+}
+
+func (m *ChangeSettingsRequest_BalancingPaused) CloneVT() isChangeSettingsRequest_Change {
+	if m == nil {
+		return (*ChangeSettingsRequest_BalancingPaused)(nil)
+	}
+	r := new(ChangeSettingsRequest_BalancingPaused)
+	r.BalancingPaused = m.BalancingPaused
 	return r
 }
 
@@ -557,6 +567,18 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BalancingPaused {
+		i--
+		if m.BalancingPaused {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.Limits) > 0 {
 		for iNdEx := len(m.Limits) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Limits[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -696,6 +718,25 @@ func (m *ChangeSettingsRequest_Limit) MarshalToSizedBufferVT(dAtA []byte) (int, 
 		i--
 		dAtA[i] = 0x12
 	}
+	return len(dAtA) - i, nil
+}
+func (m *ChangeSettingsRequest_BalancingPaused) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ChangeSettingsRequest_BalancingPaused) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i--
+	if m.BalancingPaused {
+		dAtA[i] = 1
+	} else {
+		dAtA[i] = 0
+	}
+	i--
+	dAtA[i] = 0x1
+	i--
+	dAtA[i] = 0xa0
 	return len(dAtA) - i, nil
 }
 func (m *NodeMetrics) MarshalVT() (dAtA []byte, err error) {
@@ -1493,6 +1534,9 @@ func (m *Settings) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.BalancingPaused {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1542,6 +1586,15 @@ func (m *ChangeSettingsRequest_Limit) SizeVT() (n int) {
 		l = m.Limit.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	return n
+}
+func (m *ChangeSettingsRequest_BalancingPaused) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 3
 	return n
 }
 func (m *NodeMetrics) SizeVT() (n int) {
@@ -2217,6 +2270,26 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BalancingPaused", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BalancingPaused = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2400,6 +2473,27 @@ func (m *ChangeSettingsRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsFromRestore = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BalancingPaused", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Change = &ChangeSettingsRequest_BalancingPaused{BalancingPaused: b}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4562,6 +4656,26 @@ func (m *Settings) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BalancingPaused", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BalancingPaused = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4745,6 +4859,27 @@ func (m *ChangeSettingsRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsFromRestore = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BalancingPaused", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Change = &ChangeSettingsRequest_BalancingPaused{BalancingPaused: b}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

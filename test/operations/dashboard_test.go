@@ -99,7 +99,7 @@ func makeLargeStatus() *wire.ClusterStatus {
 		})
 	}
 	status := &wire.ClusterStatus{
-		ClusterId: markup, ShardCount: 4000, UnavailableShardCount: 1, UnderReplicatedShardCount: 58,
+		ClusterId: markup, ShardCount: 4000, UnavailableShardCount: 1, UnderReplicatedShardCount: 58, BalancingPaused: true,
 		SafePoint: uint64(hlc.FromTime(now.Add(-15 * time.Minute))), Health: health, ClusterVersion: &wire.ClusterVersion{Active: 2, Required: 3},
 	}
 	for id := uint64(1); id <= 600; id++ {

@@ -111,3 +111,27 @@ func TestStatusNamesNodeWithStalledDisk(t *testing.T) {
 		return err == nil && !strings.Contains(output, "Warning:")
 	})
 }
+
+func TestPausedBalancingOutlivesARestartAndLetsADrainProceed(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Config{ShardCount: 9})
+	db := connectClient(t, cluster)
+	countFirstNodesLeaderships := func() int {
+		status, err := db.Status(t.Context())
+		require.NoError(t, err)
+		return status.Nodes[0].LeaderCount
+	}
+	requireCLI(t, cluster, "cluster pause-balancing")
+	harness.RestartNodes(t, cluster, cluster.Nodes...)
+	require.Regexp(t, `Balancing: +paused`, requireCLI(t, cluster, "cluster status"))
+	require.Contains(t, requireCLI(t, cluster, "cluster status --output json"), `"balancing_paused":true`)
+
+	requireCLI(t, cluster, "cluster drain 1")
+	requireCLI(t, cluster, "cluster undrain 1")
+	// Balancing would begin once the node has been healthy for 5 s.
+	require.Never(t, func() bool { return countFirstNodesLeaderships() > 1 }, 8*time.Second, 500*time.Millisecond)
+
+	requireCLI(t, cluster, "cluster resume-balancing")
+	require.NotContains(t, requireCLI(t, cluster, "cluster status"), "Balancing:")
+	harness.WaitUntil(t, "node 1 leads shards again", func() bool { return countFirstNodesLeaderships() > 1 })
+}

@@ -3308,8 +3308,10 @@ type GetStatusResponse struct {
 	Health        string   `protobuf:"bytes,40,opt,name=health,proto3" json:"health,omitempty"`
 	HealthSummary string   `protobuf:"bytes,41,opt,name=health_summary,json=healthSummary,proto3" json:"health_summary,omitempty"`
 	Warnings      []string `protobuf:"bytes,42,rep,name=warnings,proto3" json:"warnings,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Set from `driftproof cluster pause-balancing` until `resume-balancing`.
+	BalancingPaused bool `protobuf:"varint,50,opt,name=balancing_paused,json=balancingPaused,proto3" json:"balancing_paused,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -3431,6 +3433,13 @@ func (x *GetStatusResponse) GetWarnings() []string {
 		return x.Warnings
 	}
 	return nil
+}
+
+func (x *GetStatusResponse) GetBalancingPaused() bool {
+	if x != nil {
+		return x.BalancingPaused
+	}
+	return false
 }
 
 // RecoveryWait is a node whose answer unavailable shards need after a restart.
@@ -3835,7 +3844,7 @@ const file_api_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x17minimum_cluster_version\x18\x15 \x01(\rR\x15minimumClusterVersion\x126\n" +
 	"\x17maximum_cluster_version\x18\x16 \x01(\rR\x15maximumClusterVersion\x120\n" +
 	"\x14disk_available_bytes\x18\x17 \x01(\x04R\x12diskAvailableBytes\x12(\n" +
-	"\x10disk_total_bytes\x18\x18 \x01(\x04R\x0ediskTotalBytes\"\xc9\x04\n" +
+	"\x10disk_total_bytes\x18\x18 \x01(\x04R\x0ediskTotalBytes\"\xf4\x04\n" +
 	"\x11GetStatusResponse\x12)\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x13.driftproof.v1.NodeR\x05nodes\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
@@ -3852,7 +3861,8 @@ const file_api_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x13catalog_unavailable\x18\x15 \x01(\bR\x12catalogUnavailable\x12\x16\n" +
 	"\x06health\x18( \x01(\tR\x06health\x12%\n" +
 	"\x0ehealth_summary\x18) \x01(\tR\rhealthSummary\x12\x1a\n" +
-	"\bwarnings\x18* \x03(\tR\bwarnings\"\x90\x01\n" +
+	"\bwarnings\x18* \x03(\tR\bwarnings\x12)\n" +
+	"\x10balancing_paused\x182 \x01(\bR\x0fbalancingPaused\"\x90\x01\n" +
 	"\fRecoveryWait\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1b\n" +

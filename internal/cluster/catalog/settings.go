@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/base/clusterversion"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -45,6 +46,8 @@ func (c *Catalog) ChangeSettings(ctx context.Context, origin Origin, request *wi
 			err = t.setRetention(time.Duration(change.RetentionNs))
 		case *wire.ChangeSettingsRequest_Limit:
 			err = t.setLimit(change.Limit)
+		case *wire.ChangeSettingsRequest_BalancingPaused:
+			err = t.setBalancingPaused(change.BalancingPaused)
 		default:
 			err = wire.InvalidArgumentf("the request changes no setting that this node knows")
 		}
@@ -73,6 +76,18 @@ func (t *transaction) setRetention(retention time.Duration) error {
 	}
 	settings := t.getSettings()
 	settings.RetentionNs = int64(retention)
+	t.putSettings(settings)
+	return nil
+}
+
+func (t *transaction) setBalancingPaused(isPaused bool) error {
+	// A controller of an earlier version would ignore the setting.
+	if active := t.root.ClusterVersion.GetState().Active; isPaused && active < clusterversion.Extended {
+		return wire.Errorf(wire.Code_CODE_CONDITION_FAILED, "pausing the balancing needs cluster version %d, but version %d is active: run 'driftproof cluster upgrade'",
+			clusterversion.Extended, active)
+	}
+	settings := t.getSettings()
+	settings.BalancingPaused = isPaused
 	t.putSettings(settings)
 	return nil
 }

@@ -103,3 +103,21 @@ func TestLimitEndsWithItsTenant(t *testing.T) {
 		require.Equal(f, second, limits[0].TenantId)
 	})
 }
+
+func TestBalancingPauseNeedsItsClusterVersionAndOutlivesTheController(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		pause := &wire.ChangeSettingsRequest{Change: &wire.ChangeSettingsRequest_BalancingPaused{BalancingPaused: true}}
+		require.ErrorContains(f, f.catalog.ChangeSettings(f.ctx, f.newOrigin(), pause), "needs cluster version 4")
+
+		for _, node := range f.plan.CloneVT().Nodes {
+			require.NoError(f, f.restartWithBuild(node, 4))
+		}
+		require.NoError(f, f.catalog.RequireVersion(f.ctx, 4))
+		require.NoError(f, f.catalog.ActivateVersion(f.ctx, 4, map[uint64]bool{1: true, 2: true, 3: true}))
+		require.NoError(f, f.catalog.ChangeSettings(f.ctx, f.newOrigin(), pause))
+		f.takeOver()
+		settings, err := f.catalog.ReadSettings(f.ctx)
+		require.NoError(f, err)
+		require.True(f, settings.BalancingPaused)
+	})
+}

@@ -29,6 +29,7 @@ func (s *session) runPlacement(ctx context.Context) {
 		now := runtime.Now()
 		elapsed := min(now.Sub(previous), interval+actionTimeout)
 		previous = now
+		s.placer.isBalancingPaused.Store(s.limits.getSettings().GetBalancingPaused())
 		actions := s.placer.planPass(now, elapsed)
 		task.RunParallel(runtime, len(actions), actionConcurrency, func(index int) {
 			_ = s.executeAction(ctx, actions[index]) // A failed action is planned again.

@@ -106,7 +106,7 @@ func (s *session) getStatus(ctx context.Context, includesHistory bool) (*wire.Cl
 	current.LargestShards = s.cluster.listLargestShards()
 	s.describeTenants(ctx, current.ClusterHealth, s.monitor.CompleteHealth(current, includesHistory, now))
 	result.Health, result.ClusterVersion = current.ClusterHealth, s.encodeClusterVersion()
-	result.HasNewEvidence = true
+	result.HasNewEvidence, result.BalancingPaused = true, s.limits.getSettings().GetBalancingPaused()
 	status.AssessHealth(result)
 	return result, s.checkLeadership(ctx)
 }

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/base/keyspace"
@@ -27,6 +28,8 @@ const (
 type placer struct {
 	cluster          *cluster
 	lastInitialShard keyspace.ShardID
+	// isBalancingPaused is that of the catalog's settings.
+	isBalancingPaused atomic.Bool
 	// The last pass saw plannedNodes. One task uses these.
 	plannedNodes []placement.NodeView
 	plannedAt    time.Time

@@ -72,7 +72,7 @@ func (p *placer) buildInput(nodes []placement.NodeView, now time.Time) placement
 	for index, entry := range p.cluster.shards {
 		shards[index] = p.buildShardView(entry, now)
 	}
-	return placement.Input{Policy: p.cluster.policy, Nodes: nodes, Shards: shards, LastInitialShard: p.lastInitialShard}
+	return placement.Input{Policy: p.cluster.policy, Nodes: nodes, Shards: shards, LastInitialShard: p.lastInitialShard, IsBalancingPaused: p.isBalancingPaused.Load()}
 }
 
 func (p *placer) buildShardView(entry *shardEntry, now time.Time) placement.ShardView {

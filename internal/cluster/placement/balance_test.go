@@ -281,3 +281,23 @@ func TestErrorOfASizeEstimateMovesNothing(t *testing.T) {
 	m.Nodes[0].AvailableBytes = 1
 	require.Empty(t, m.plan())
 }
+
+func TestPauseLeavesOnlyRepairsDrainsAndSplitsForSize(t *testing.T) {
+	m, load := newModel(t, 12, 3, 3, 3), newZipfLoad(100, 100_000)
+	m.IsBalancingPaused = true
+	added := m.addNode("b")
+	load.converge(t, m)
+	require.Empty(t, m.operationCounts)
+
+	m.Shards[1].Load.SizeBytes, m.Shards[1].Load.SizeSplitKey = DefaultSplitBytes+1, keyspace.Key(append(m.Shards[1].Descriptor.StartKey, 'm'))
+	m.setState(NodeDead, 1)
+	m.Nodes[6].Mode, m.Nodes[7].Mode = wire.NodeMode_NODE_MODE_DECOMMISSIONED, wire.NodeMode_NODE_MODE_DRAINED
+	m.converge(t)
+	require.Equal(t, []int{0, 0, 0}, []int{m.countReplicas(1), m.countReplicas(7), m.countLeaders()[7]})
+	require.Equal(t, 1, m.operationCounts[wire.Operation_OPERATION_SPLIT])
+	require.Zero(t, m.countReplicas(added))
+
+	m.IsBalancingPaused = false
+	load.converge(t, m)
+	require.NotZero(t, m.countReplicas(added))
+}

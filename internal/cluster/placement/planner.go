@@ -112,6 +112,8 @@ type Input struct {
 	Shards []ShardView
 	// LastInitialShard is the highest shard ID of the bootstrap plan.
 	LastInitialShard keyspace.ShardID
+	// IsBalancingPaused leaves only drains, repairs, splits for size and the rest of the moves in progress.
+	IsBalancingPaused bool
 }
 
 // Action is one request to a shard's leader, valid for one generation of its descriptor.
@@ -191,10 +193,13 @@ func PlanActions(input Input) []Action {
 	p.planRepairs()
 	p.visitReadyShards(p.continueMove)
 	p.planSplits(p.selectSizeSplitKey)
-	p.planMerges()
-	p.balanceReplicas()
-	p.balanceLeaders()
-	p.planSplits(p.selectLoadSplitKey)
+	if !input.IsBalancingPaused {
+		p.visitReadyShards(p.drainReservedNode)
+		p.planMerges()
+		p.balanceReplicas()
+		p.balanceLeaders()
+		p.planSplits(p.selectLoadSplitKey)
+	}
 	for index := range input.Nodes {
 		input.Nodes[index].IsFilling = p.nodesByID[input.Nodes[index].ID].IsFilling
 	}

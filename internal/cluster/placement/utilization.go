@@ -66,6 +66,7 @@ type ReplicaSetLoad struct {
 	relievedRate float64
 }
 
+// HasBusyNode reports whether any of the nodes is busy.
 func (l ReplicaSetLoad) HasBusyNode() bool { return l.highestUtilization >= busyUtilization }
 
 // MeasuredNode holds the last metrics of a node, which may be nil, and the average of its utilization.

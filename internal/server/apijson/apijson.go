@@ -278,6 +278,7 @@ type Status struct {
 	SafePoint                 hlc.Timestamp  `json:"safe_point"`
 	RecoveryWaits             []RecoveryWait `json:"recovery_waits"`
 	IsCatalogUnavailable      bool           `json:"catalog_unavailable"`
+	IsBalancingPaused         bool           `json:"balancing_paused"`
 	Health                    string         `json:"health"`
 	HealthSummary             string         `json:"health_summary"`
 	Warnings                  []string       `json:"warnings"`
@@ -296,6 +297,7 @@ func NewStatus(status *wire.ClusterStatus) Status {
 		SafePoint:                 hlc.Timestamp(status.GetSafePoint()),
 		RecoveryWaits:             convertAll(status.GetRecoveryWaits(), newRecoveryWait),
 		IsCatalogUnavailable:      status.GetCatalogUnavailable(),
+		IsBalancingPaused:         status.GetBalancingPaused(),
 		Health:                    status.GetHealth().GetState().FormatName(),
 		HealthSummary:             status.GetHealth().GetSummary(),
 		Warnings:                  append([]string{}, status.GetHealth().GetWarnings()...),

@@ -80,6 +80,7 @@ const scenarios = {
     await waitForText(page, "#problems", "slow disk, a delay of 80 ms against 2 ms on its peers");
     await waitForText(page, "#nodes", "25 GiB (25%)");
     await waitForText(page, "#figures", "p991.04 s");
+    await waitForText(page, "#figures", "Balancingpaused");
     await waitForText(page, "#time-lead", "+1 min 30 s");
     for (const width of [360, 1000, 1360]) {
       await page.setViewportSize({ width, height: 900 });

@@ -57,6 +57,7 @@ function renderFigures(status, nodes, liveNodes, bound) {
   const figures = [
     ["Live nodes", `${liveNodes.length} of ${nodes.length}`, `in ${formatQuantity(new Set(nodes.map((node) => node.zone)).size, "zone")}`, liveNodes.length < nodes.length],
     ["Shards", formatCount(status.shardCount), `${formatCount(status.unavailableShardCount)} unavailable`, status.unavailableShardCount > 0],
+    status.balancingPaused && ["Balancing", "paused", "until cluster resume-balancing"],
     ["Operations a second", formatCount(traffic.readRate + traffic.writeRate), `${formatCount(traffic.overloadedRate)} refused as overloaded`],
     ["Write latency, p99", traffic.writeRate ? formatLatency(traffic.writeP99Ms) : "–", traffic.readRate ? `reads ${formatLatency(traffic.readP99Ms)}` : "no reads"],
     worstClock && ["Largest clock offset", formatOffset(worstClock.offset), `node ${worstClock.id}, bound ${formatCount(bound)} ms`, !worstClock.isClockHealthy || spread > bound],
