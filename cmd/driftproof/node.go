@@ -58,6 +58,8 @@ func newNodeCommand() *cobra.Command {
 	flags.IntVar(&config.SplitRate, "split-rate", node.DefaultSplitRate, "requests a second above which a shard splits even if the load is balanced")
 	flags.DurationVar(&config.MinLease, "min-lease", node.DefaultMinLease, "shortest silence after which a busy peer counts as failed")
 	flags.DurationVar(&config.MergeDelay, "merge-delay", node.DefaultMergeDelay, "how long two small shards are cold before they merge")
+	flags.DurationVar(&config.ShutdownDelay, "shutdown-delay", node.DefaultShutdownDelay,
+		"how long a stopping node serves while /readyz fails, if anything polls that")
 	flags.BoolVar(&config.FaultInjection, "fault-injection", false, "enable PUT /debug/faults; only for tests")
 	flags.StringVar(&config.CertDirectory, "cert-dir", "", "directory from 'cert create-node'; makes every connection need TLS and credentials")
 	flags.BoolVar(&config.Insecure, "insecure", false, "allow listening beyond loopback without encryption or authentication")

@@ -29,6 +29,8 @@ const (
 	DefaultSplitSize     = ByteSize(placement.DefaultSplitBytes)
 	DefaultSplitRate     = placement.DefaultSplitRate
 	DefaultMergeDelay    = placement.DefaultMergeDelay
+	// DefaultShutdownDelay exceeds three probes at intervals of 2 s, the default of HAProxy.
+	DefaultShutdownDelay = 7 * time.Second
 	DefaultMemory        = 2 * gibibyte
 )
 
@@ -41,6 +43,7 @@ const (
 	minSplitRate      = 100
 	minPlacementDelay = time.Second
 	maxPlacementDelay = 365 * 24 * time.Hour
+	maxShutdownDelay  = 10 * time.Minute
 	minMemory         = 64 * mebibyte
 )
 
@@ -73,6 +76,7 @@ type Config struct {
 	SplitSize               ByteSize
 	SplitRate               int
 
+	ShutdownDelay  time.Duration
 	FaultInjection bool
 	Insecure       bool
 	Logger         *slog.Logger
@@ -114,6 +118,7 @@ func (c *Config) validate() error {
 		validateDuration("--min-lease", cmp.Or(c.MinLease, DefaultMinLease), lease.MinLease, lease.Period),
 		validateDuration("--max-clock-skew", c.MaxClockSkew, minClockSkew, maxClockSkew),
 		validateDuration("--repair-delay", c.RepairDelay, minPlacementDelay, maxPlacementDelay),
+		validateDuration("--shutdown-delay", c.ShutdownDelay, 0, maxShutdownDelay),
 		validateDuration("--merge-delay", c.MergeDelay, minPlacementDelay, maxPlacementDelay),
 	)
 }

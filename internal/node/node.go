@@ -37,6 +37,7 @@ type process struct {
 	observer  *exitnotice.Observer
 	config    Config
 	endpoints endpoints
+	shutdown  shutdownState
 	// credentials are those of the gRPC port.
 	credentials credentials.TransportCredentials
 	// These two are nil on an unsecured node.
@@ -99,6 +100,7 @@ func Run(ctx context.Context, config Config) error {
 		credentials: insecure.NewCredentials(), descriptors: descriptors, connections: connlimit.New(descriptors.connectionLimits),
 		callBudget: membudget.New(transferBytes), streamBudget: membudget.New(transferBytes),
 	}
+	p.shutdown.closing = make(chan struct{})
 	return p.runNode(ctx, listeners)
 }
 

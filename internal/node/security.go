@@ -53,8 +53,9 @@ func (p *process) configureAccess(api *server.Config, db *kvclient.DB, registry 
 		return nil
 	}
 	p.authenticator = auth.NewAuthenticator(auth.Config{
-		Send: p.node.Router().Do, ScanApplied: p.node.Router().ScanAppliedCatalog, CheckReady: p.node.CheckReady, Logger: p.config.Logger,
-		Peers: tokenPeers{Caller: p.node.Caller(), node: p.node}, Storage: p.node.RevocationFile(), VersionGate: p.node.GetVersionGate(),
+		Send: p.node.Router().Do, ScanApplied: p.node.Router().ScanAppliedCatalog, CheckReady: p.node.CheckJoined, Logger: p.config.Logger,
+		IsStoreOpening: func() bool { return p.node.CheckReady() != nil },
+		Peers:          tokenPeers{Caller: p.node.Caller(), node: p.node}, Storage: p.node.RevocationFile(), VersionGate: p.node.GetVersionGate(),
 		ResolveTenant: func(ctx context.Context, name string) (kvclient.TenantInfo, error) {
 			return db.NewSession(0).GetTenant(ctx, name)
 		},

@@ -7,7 +7,6 @@ import (
 	"net"
 	"net/http"
 	"slices"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
@@ -22,13 +21,6 @@ import (
 	"github.com/driftproof/driftproof/internal/rpc/transport"
 	"github.com/driftproof/driftproof/internal/server"
 	"github.com/driftproof/driftproof/internal/wire"
-)
-
-const (
-	// drainTimeout bounds the handover of leaderships at shutdown.
-	drainTimeout = 5 * time.Second
-	// httpShutdownTimeout is how long HTTP requests in progress may take to finish at shutdown.
-	httpShutdownTimeout = time.Second
 )
 
 // listeners are the node's open ports.
@@ -60,7 +52,7 @@ func (p *process) listAppliedTenants(ctx context.Context, name string) []*wire.T
 	})
 }
 
-func (p *process) createServers() (*framing.Server, *grpc.Server, *http.Server) {
+func (p *process) createServers() servers {
 	db := kvclient.NewWithFallback(p.node.Router(), task.System{}, p.listAppliedTenants)
 	registry := newRegistry(p.readSample)
 	registerConnectionMetrics(registry, p.connections)
@@ -68,14 +60,16 @@ func (p *process) createServers() (*framing.Server, *grpc.Server, *http.Server) 
 		prometheus.CounterOpts{Name: "driftproof_memory_waits_total", Help: "Large requests and responses that had to wait for memory."},
 		func() float64 { return float64(p.callBudget.GetWaitCount() + p.streamBudget.GetWaitCount()) }))
 	api := server.Config{
-		GetDB:      func() (*kvclient.DB, error) { return db, p.node.CheckReady() },
+		GetDB:      func() (*kvclient.DB, error) { return db, p.node.CheckJoined() },
 		CheckReady: p.node.CheckCaughtUp,
+		Closing:    p.shutdown.closing,
 		Budget:     p.callBudget,
 		Metrics:    registry,
 		SetFaults:  p.setFaults,
 		Logger:     p.config.Logger,
 	}
 	authOptions := p.configureAccess(&api, db, registry)
+	api.CheckReady = p.shutdown.wrapProbe(api.CheckReady)
 	streamServer := framing.NewServer(map[string]framing.Service{
 		batchconn.ServiceName: p.acceptClientStream, transport.ServiceName: p.acceptPeerStream,
 	}, p.wrapAccepted)
@@ -84,48 +78,50 @@ func (p *process) createServers() (*framing.Server, *grpc.Server, *http.Server) 
 	p.peerService.Register(grpcServer)
 	wire.RegisterMembershipServer(grpcServer, membershipServer{member: p.node.Member()})
 	server.RegisterGRPC(grpcServer, api)
-	return streamServer, grpcServer, server.NewHTTPServer(api)
+	return servers{stream: streamServer, grpc: grpcServer, http: server.NewHTTPServer(api)}
 }
 
-// serve runs the node and its servers until ctx is done or one of them fails.
+// serve runs the node and its servers until one of them fails, or until a graceful stop. The end of ctx starts that, and so does a decommission.
 func (p *process) serve(ctx context.Context, listeners listeners) error {
-	streamServer, grpcServer, httpServer := p.createServers()
-	ctx, stop := context.WithCancel(ctx)
+	servers := p.createServers()
+	stopRequest, requestStop := context.WithCancel(ctx)
+	defer requestStop()
+	ctx, stopTasks := context.WithCancel(context.WithoutCancel(ctx))
 	group, ctx := errgroup.WithContext(ctx)
 	p.startExitNotices(ctx, group, listeners.exitNotices)
 	grpcListener := p.connections.WrapListener(listeners.grpc)
 	httpListener := p.startSecurity(ctx, group, p.connections.WrapListener(listeners.http))
-	group.Go(func() error { return ignoreError(grpcServer.Serve(grpcListener), grpc.ErrServerStopped) })
-	group.Go(func() error { return ignoreError(server.ServeHTTP(httpServer, httpListener), http.ErrServerClosed) })
+	startServer(ctx, group, func() error { return ignoreError(servers.grpc.Serve(grpcListener), grpc.ErrServerStopped) })
+	startServer(ctx, group, func() error { return ignoreError(server.ServeHTTP(servers.http, httpListener), http.ErrServerClosed) })
 	group.Go(func() error {
-		defer stop() // A decommissioned node returns nil, which does not cancel the group.
-		// The servers outlive the store, so that they deliver its answers to the requests in progress.
-		err := p.runAndDrain(ctx)
-		shutdownContext, cancel := context.WithTimeout(context.Background(), httpShutdownTimeout)
-		defer cancel()
-		grpcServer.Stop()
-		streamServer.Close() // The streams of peers and clients never end by themselves.
-		if httpServer.Shutdown(shutdownContext) != nil {
-			_ = httpServer.Close()
+		err := p.node.Run(ctx)
+		if err == nil {
+			requestStop()
 		}
 		return err
 	})
+	select {
+	case <-stopRequest.Done():
+		p.stopGracefully(ctx, listeners, servers)
+	case <-ctx.Done():
+	}
+	stopTasks()
+	defer servers.close() // The servers outlive the store, so that they deliver its answers to the requests in progress.
 	return group.Wait()
 }
 
-// runAndDrain keeps the node running after ctx is done, until it has handed over its leaderships.
-func (p *process) runAndDrain(ctx context.Context) error {
-	runContext, stop := context.WithCancel(context.WithoutCancel(ctx))
-	defer stop()
-	defer context.AfterFunc(ctx, func() {
-		defer stop()
-		drainContext, cancel := context.WithTimeout(runContext, drainTimeout)
-		defer cancel()
-		if err := p.node.Drain(drainContext); err != nil {
-			p.config.Logger.Warn("stopping before every leadership has been handed over", "error", err)
+// startServer reports a failure of serve to group, which does not wait for serve once ctx is done.
+func startServer(ctx context.Context, group *errgroup.Group, serve func() error) {
+	result := make(chan error, 1)
+	go func() { result <- serve() }()
+	group.Go(func() error {
+		select {
+		case err := <-result:
+			return err
+		case <-ctx.Done():
+			return nil
 		}
-	})()
-	return p.node.Run(runContext)
+	})
 }
 
 func ignoreError(err, expected error) error {

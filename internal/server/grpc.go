@@ -22,7 +22,7 @@ const maxResponseMargin = 100 * time.Millisecond
 func RegisterGRPC(server *grpc.Server, config Config) {
 	admitted := admittingServer{server, newCallAdmission(&config)}
 	pb.RegisterDriftproofServer(admitted, &grpcService{config: &config})
-	healthpb.RegisterHealthServer(admitted, &healthService{checkReady: config.CheckReady})
+	healthpb.RegisterHealthServer(admitted, &healthService{checkReady: config.CheckReady, closing: config.Closing})
 	reflection.Register(admitted)
 }
 

@@ -19,6 +19,7 @@ const healthPollInterval = 250 * time.Millisecond
 type healthService struct {
 	healthpb.UnimplementedHealthServer
 	checkReady func() error
+	closing    <-chan struct{}
 }
 
 func (s *healthService) getStatus(service string) healthpb.HealthCheckResponse_ServingStatus {
@@ -58,6 +59,8 @@ func (s *healthService) Watch(request *healthpb.HealthCheckRequest, stream healt
 		}
 		select {
 		case <-ticker.C:
+		case <-s.closing:
+			return status.Error(codes.Unavailable, "the node is stopping")
 		case <-stream.Context().Done():
 			return status.FromContextError(stream.Context().Err()).Err()
 		}

@@ -133,6 +133,11 @@ func (h *httpHandler) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 			defer memory.watchDownload(memory.usedBytes, connection.Abort)()
 		}
 	}
+	select {
+	case <-h.config.Closing:
+		header.Set("Connection", "close")
+	default:
+	}
 	if result.status >= http.StatusBadRequest && hasLargeBody(request) {
 		writeThenDiscardBody(writer, request, result)
 		return

@@ -30,6 +30,8 @@ type Config struct {
 	GetDB func() (*kvclient.DB, error)
 	// CheckReady returns why the node should get no traffic, or nil. It answers /readyz and the gRPC health service.
 	CheckReady func() error
+	// Closing is closed shortly before the servers stop. HTTP responses then close their connections, and streams end. It may be nil.
+	Closing <-chan struct{}
 	// Budget is required. The HTTP and gRPC servers of a node share one.
 	Budget *membudget.Budget
 	// Metrics is served at /metrics.

@@ -60,7 +60,8 @@ func (c *cluster) startProcess(logName string, arguments ...string) int {
 	require.NoError(c.t, err)
 	command := exec.Command(arguments[0], arguments[1:]...)
 	command.Stdout, command.Stderr = logFile, logFile
-	command.Env = append(os.Environ(), "DRIFTPROOF_NODE_MERGE_DELAY=1s") // so that split shards merge again during the run
+	command.Env = append(os.Environ(), "DRIFTPROOF_NODE_MERGE_DELAY=1s")   // so that split shards merge again during the run
+	command.Env = append(command.Env, "DRIFTPROOF_NODE_SHUTDOWN_DELAY=0s") // The test polls /readyz, but is no load balancer.
 	require.NoError(c.t, command.Start())
 	go func() {
 		defer logFile.Close()

@@ -243,6 +243,14 @@ func (n *Node) CheckReady() error {
 	return n.describeUnavailable()
 }
 
+// CheckJoined returns nil if the node has an ID. Its router then reaches the other nodes, also while its own store is not open.
+func (n *Node) CheckJoined() error {
+	if n.current.Load() != nil || n.directory.Identity().NodeId != 0 {
+		return nil
+	}
+	return n.describeUnavailable()
+}
+
 // CheckCaughtUp is CheckReady, and also fails until the node's replicas have caught up after its start.
 func (n *Node) CheckCaughtUp() error {
 	if current := n.current.Load(); current != nil && !current.store.HasCaughtUp() {

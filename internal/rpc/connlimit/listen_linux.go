@@ -3,8 +3,11 @@ package connlimit
 import (
 	"context"
 	"errors"
+	"math"
 	"net"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // deferAcceptSeconds is when the kernel retransmits its SYN-ACK for the second time.
@@ -25,4 +28,17 @@ func ListenTCP(address *net.TCPAddr) (*net.TCPListener, error) {
 		return nil, err
 	}
 	return listener.(*net.TCPListener), nil
+}
+
+// RefuseNewConnections makes the kernel answer each further SYN with a reset, while listener still accepts the connections that have begun.
+// Closing it would reset those too, after their callers have sent a request. It binds listener to an interface index that does not exist.
+func RefuseNewConnections(listener *net.TCPListener) error {
+	socket, err := listener.SyscallConn()
+	if err != nil {
+		return err
+	}
+	controlError := socket.Control(func(descriptor uintptr) {
+		err = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_BINDTOIFINDEX, math.MaxInt32)
+	})
+	return errors.Join(controlError, err)
 }

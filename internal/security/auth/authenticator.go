@@ -50,6 +50,8 @@ type Config struct {
 	ResolveTenant func(ctx context.Context, name string) (kvclient.TenantInfo, error)
 	// CheckReady returns why Send cannot be called yet, or nil.
 	CheckReady func() error
+	// IsStoreOpening, unless it is nil, delays reading copies of the log, of which this node's own may be the longest.
+	IsStoreOpening func() bool
 	// VersionGate may be nil. Revoked tokens then stay in memory.
 	VersionGate clusterversion.Gate
 	// Run and every revocation require Peers and Storage.
@@ -107,7 +109,6 @@ func (a *Authenticator) Run(ctx context.Context) error {
 	poller.Go(func() { a.issuedTenants.pollMissingRules(ctx) })
 	for wasCurrent := false; ctx.Err() == nil; {
 		current, startedAt := a.nextRefresh.Swap(&refresh{finished: make(chan struct{})}), time.Now()
-		wasReady := a.config.CheckReady() == nil
 		if current.err = a.readLog(ctx); current.err == nil {
 			a.refreshedAt.Store(&startedAt)
 			a.revocation.hasLeaderLog.Store(true)
@@ -118,7 +119,7 @@ func (a *Authenticator) Run(ctx context.Context) error {
 			a.config.Logger.Warn("cannot read the tokens from the catalog; creations and revocations reach this node only through its peers",
 				"error", current.err)
 		}
-		if wasReady && current.err != nil {
+		if current.err != nil && (a.config.IsStoreOpening == nil || !a.config.IsStoreOpening()) {
 			a.readLogCopies(ctx)
 		}
 		a.updateIsolation()

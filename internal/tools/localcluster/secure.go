@@ -27,7 +27,8 @@ var credentialVariablePattern = regexp.MustCompile(`^DRIFTPROOF_(CA_FILE|TOKEN|T
 
 // listNodeEnvironment omits the credentials and the --insecure that the user has set for some other cluster.
 func listNodeEnvironment() []string {
-	return slices.DeleteFunc(os.Environ(), credentialVariablePattern.MatchString)
+	// This package polls /readyz, but is no load balancer. A later entry takes precedence.
+	return append([]string{"DRIFTPROOF_NODE_SHUTDOWN_DELAY=0s"}, slices.DeleteFunc(os.Environ(), credentialVariablePattern.MatchString)...)
 }
 
 // getSecurityFiles returns the paths within c.Directory.
