@@ -61,7 +61,7 @@ func (p *process) createServers() servers {
 		func() float64 { return float64(p.callBudget.GetWaitCount() + p.streamBudget.GetWaitCount()) }))
 	api := server.Config{
 		GetDB:      func() (*kvclient.DB, error) { return db, p.node.CheckJoined() },
-		CheckReady: p.node.CheckCaughtUp,
+		CheckReady: p.node.CheckUsable,
 		Closing:    p.shutdown.closing,
 		Budget:     p.callBudget,
 		Metrics:    registry,

@@ -125,6 +125,9 @@ type Node struct {
 	isDiskFull atomic.Bool
 	space      atomic.Pointer[datadir.Space]
 
+	// controllerContactAt is the time of the controller's last answer, or nil.
+	controllerContactAt atomic.Pointer[time.Time]
+
 	// taskCounts holds the requests in progress.
 	taskCounts [taskKindCount]atomic.Int64
 
@@ -307,5 +310,7 @@ func (c memberCaller) Call(ctx context.Context, address string, request *wire.Re
 	if c.node.ClusterID() == "" {
 		return nil, fmt.Errorf("%w: %w", router.ErrNotSent, c.node.describeUnavailable())
 	}
-	return c.node.config.Caller.Call(ctx, address, request)
+	response, err := c.node.config.Caller.Call(ctx, address, request)
+	c.node.recordControllerContact(address, request, response)
+	return response, err
 }

@@ -1,0 +1,52 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func (n *Node) isUsable() bool { return n.IsOpen() && n.instance.core.CheckUsable() == nil }
+
+func waitUntilAllAreUsable(c *Cluster) {
+	for _, node := range c.Nodes {
+		c.WaitUntil("the node is ready", node.isUsable)
+	}
+}
+
+// With one data shard on seven nodes, some have both shards, one, or none.
+func TestOnlyANodeThatIsCutOffBecomesUnready(t *testing.T) {
+	runScenario(t, Config{NodeCount: 7, ShardCount: 1}, func(c *Cluster) {
+		for _, isolated := range c.Nodes {
+			waitUntilAllAreUsable(c)
+			c.Partition(isolated)
+			for range 60 {
+				c.Sleep(100 * time.Millisecond)
+				for _, other := range listOthers(c, isolated) {
+					require.NoError(c, other.instance.core.CheckUsable())
+				}
+			}
+			require.ErrorContains(c, isolated.instance.core.CheckUsable(), "cut off")
+			c.HealNetwork()
+		}
+		waitUntilAllAreUsable(c)
+	})
+}
+
+// Every shard, the catalog included, loses its majority to some pair of nodes.
+func TestOutageOfSomeShardsLeavesTheOtherNodesReady(t *testing.T) {
+	runScenario(t, Config{NodeCount: 5, ShardCount: 5}, func(c *Cluster) {
+		for index, first := range c.Nodes {
+			for _, second := range c.Nodes[:index] {
+				waitUntilAllAreUsable(c)
+				c.Partition(first, second)
+				c.Sleep(6 * time.Second)
+				for _, other := range listOthers(c, first) {
+					require.True(c, other == second || other.isUsable())
+				}
+				c.HealNetwork()
+			}
+		}
+	})
+}

@@ -1,0 +1,28 @@
+package proxies
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftproof/driftproof/internal/tools/localcluster"
+	"github.com/driftproof/driftproof/internal/tools/localcluster/clustertest"
+	"github.com/driftproof/driftproof/test/harness"
+)
+
+// The cluster is unsecured, because a secured node also fails the probe when it suspends its tokens.
+func TestNodeThatIsCutOffFailsItsProbe(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Config{})
+	isolated, others := cluster.Nodes[0], cluster.Nodes[1:]
+	probe := harness.Request{Method: http.MethodGet, Path: "/readyz"}
+	harness.SetBlockedPeers(t, isolated, others...)
+	harness.WaitUntil(t, "the probe fails", func() bool { return !probe.Send(t.Context(), isolated).IsSuccess() })
+	require.Contains(t, probe.Send(t.Context(), isolated).Body, "cut off")
+	for _, other := range others {
+		probe.RequireSuccess(t, other)
+	}
+	harness.SetBlockedPeers(t, isolated)
+	probe.RequireSuccess(t, isolated)
+}
