@@ -621,8 +621,10 @@ type ClockMessage_Answer struct {
 	// With has_no_time: the bounds of the present value of a node's time that has contradicted wall, or 0.
 	MinContestingTime int64 `protobuf:"varint,5,opt,name=min_contesting_time,json=minContestingTime,proto3" json:"min_contesting_time,omitempty"`
 	MaxContestingTime int64 `protobuf:"varint,6,opt,name=max_contesting_time,json=maxContestingTime,proto3" json:"max_contesting_time,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The node that had that time. A node of cluster version 3 omits it.
+	ContestingNodeId uint64 `protobuf:"varint,7,opt,name=contesting_node_id,json=contestingNodeId,proto3" json:"contesting_node_id,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ClockMessage_Answer) Reset() {
@@ -697,6 +699,13 @@ func (x *ClockMessage_Answer) GetMaxContestingTime() int64 {
 	return 0
 }
 
+func (x *ClockMessage_Answer) GetContestingNodeId() uint64 {
+	if x != nil {
+		return x.ContestingNodeId
+	}
+	return 0
+}
+
 var File_internal_wire_store_proto protoreflect.FileDescriptor
 
 const file_internal_wire_store_proto_rawDesc = "" +
@@ -734,19 +743,20 @@ const file_internal_wire_store_proto_rawDesc = "" +
 	"\x05delay\x18\x18 \x01(\x03R\x05delay\x12\x1f\n" +
 	"\vis_degraded\x18\x19 \x01(\bR\n" +
 	"isDegraded\x12)\n" +
-	"\x10reserved_ceiling\x18\x1a \x01(\x06R\x0freservedCeilingJ\x04\b\x12\x10\x13\"\x9d\x03\n" +
+	"\x10reserved_ceiling\x18\x1a \x01(\x06R\x0freservedCeilingJ\x04\b\x12\x10\x13\"\xcb\x03\n" +
 	"\fClockMessage\x12'\n" +
 	"\x0fquery_monotonic\x18\x01 \x01(\x03R\x0equeryMonotonic\x12\x18\n" +
 	"\aminimum\x18\x02 \x01(\x03R\aminimum\x12C\n" +
 	"\x06answer\x18\x03 \x01(\v2+.driftproof.internal.v1.ClockMessage.AnswerR\x06answer\x12!\n" +
-	"\fminimum_wall\x18\x04 \x01(\x03R\vminimumWall\x1a\xe1\x01\n" +
+	"\fminimum_wall\x18\x04 \x01(\x03R\vminimumWall\x1a\x8f\x02\n" +
 	"\x06Answer\x12\x12\n" +
 	"\x04wall\x18\x01 \x01(\x03R\x04wall\x12\x1a\n" +
 	"\baccepted\x18\x02 \x01(\x03R\baccepted\x12\x1e\n" +
 	"\vhas_no_time\x18\x03 \x01(\bR\thasNoTime\x12'\n" +
 	"\x0fstable_duration\x18\x04 \x01(\x03R\x0estableDuration\x12.\n" +
 	"\x13min_contesting_time\x18\x05 \x01(\x03R\x11minContestingTime\x12.\n" +
-	"\x13max_contesting_time\x18\x06 \x01(\x03R\x11maxContestingTime\"\xb3\x02\n" +
+	"\x13max_contesting_time\x18\x06 \x01(\x03R\x11maxContestingTime\x12,\n" +
+	"\x12contesting_node_id\x18\a \x01(\x04R\x10contestingNodeId\"\xb3\x02\n" +
 	"\n" +
 	"PeerRecord\x12=\n" +
 	"\twitnesses\x18\x01 \x03(\v2\x1f.driftproof.internal.v1.WitnessR\twitnesses\x12\x1f\n" +

@@ -82,6 +82,7 @@ func (m *ClockMessage_Answer) CloneVT() *ClockMessage_Answer {
 	r.StableDuration = m.StableDuration
 	r.MinContestingTime = m.MinContestingTime
 	r.MaxContestingTime = m.MaxContestingTime
+	r.ContestingNodeId = m.ContestingNodeId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -478,6 +479,11 @@ func (m *ClockMessage_Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ContestingNodeId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ContestingNodeId))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.MaxContestingTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxContestingTime))
@@ -932,6 +938,9 @@ func (m *ClockMessage_Answer) SizeVT() (n int) {
 	}
 	if m.MaxContestingTime != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxContestingTime))
+	}
+	if m.ContestingNodeId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ContestingNodeId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1721,6 +1730,25 @@ func (m *ClockMessage_Answer) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MaxContestingTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ContestingNodeId", wireType)
+			}
+			m.ContestingNodeId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ContestingNodeId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3153,6 +3181,25 @@ func (m *ClockMessage_Answer) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MaxContestingTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ContestingNodeId", wireType)
+			}
+			m.ContestingNodeId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ContestingNodeId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -4,11 +4,15 @@ package main
 var rebuildSafeguards = []safeguard{
 	{
 		name: "S8-log-tail", guard: inSimulation("TestRebuildKeepsAWriteThatTheSurvivorHasOnlyLogged"), expected: `is not greater than or equal`,
-		edits: []edit{replace("LoggedShard = true,", "LoggedShard = false,")},
+		edits: []edit{replace("progress.LastEntry.Index > state.AppliedIndex", "false")},
+	},
+	{
+		name: "S8-uncommitted-split", guard: inSimulation("TestRebuildOfALeftHalfLeavesTheHealthyRightHalfIntact"), expected: `one generation has two descriptors`,
+		edits: []edit{replace("!followsUnprovenSplit", "!followsUnprovenSplit || true")},
 	},
 	{
 		name: "S8-tail-after-change", guard: inSimulation("TestRebuildKeepsAWriteThatFollowsALoggedChangeOfMembers"), expected: `is not greater than or equal`,
-		edits: []edit{replace("changed.HasRemoved(slot.replica.Member.ID())", "changed != nil")},
+		edits: []edit{replace(".HasRemoved(slot.replica.Member.ID())", " != nil")},
 	},
 	{
 		name: "S8-longest-log", guard: test{"internal/cluster/rebuild", "TestLongerLogPrecedesANewerDescriptor"}, expected: `Not equal`,

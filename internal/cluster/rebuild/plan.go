@@ -137,7 +137,7 @@ func (s *survey) findSnapshotReceiver(newest *wire.ReplicaProgress, span keyspac
 	if newest == nil || newest.IsRemainder || !bytes.Equal(newest.Shard.StartKey, span.Start) || !bytes.Equal(newest.Shard.EndKey, span.End) {
 		return nil
 	}
-	// CommitLog may have applied a split that never committed. Both halves may then lack acknowledged writes.
+	// CommitLog on a node of cluster version 3 may have applied a split that never committed. Both halves may then lack acknowledged writes.
 	followsLostSpan := len(s.spansWithoutMajority) > 0 && bytes.Equal(s.spansWithoutMajority[len(s.spansWithoutMajority)-1].End, span.Start)
 	if followsLostSpan && !store.HasHadLeader(newest) {
 		return nil

@@ -192,6 +192,7 @@ func (c *Clock) newAnswer(t *timeline, now hlc.Reading) *wire.ClockMessage_Answe
 	if answer.HasNoTime && c.sample.wasContested(now.Offset(), c.config.MaxClockSkew) {
 		answer.MinContestingTime = int64(now.Monotonic + c.sample.contestingTime.Low)
 		answer.MaxContestingTime = int64(now.Monotonic + c.sample.contestingTime.High)
+		answer.ContestingNodeId = uint64(c.sample.contestingNode)
 	}
 	return answer
 }

@@ -173,12 +173,13 @@ func (p *poll) hasQuorumWaited() bool {
 func (p *poll) recordContest() {
 	isRelayed := func(a answer) bool {
 		// safeguard: time-contradiction-relay
-		return a.isContested && p.hasSameWall(a) && !a.contestingTime.Admits(p.offset, p.maxSkew)
+		return a.isContested && p.hasSameWall(a) && !a.contestingTime.Admits(p.offset, p.maxSkew) &&
+			slices.ContainsFunc(p.nodes, func(node sampledNode) bool { return node.id == a.contestingNode })
 	}
 	if index := slices.IndexFunc(p.answers, p.contradictsWall); index >= 0 {
-		p.contestedOffset, p.contestingTime = p.offset, p.answers[index].accepted
+		p.contestedOffset, p.contestingTime, p.contestingNode = p.offset, p.answers[index].accepted, p.answers[index].contestingNode
 	} else if index := slices.IndexFunc(p.answers, isRelayed); index >= 0 && !p.wasContested(p.offset, p.maxSkew) {
-		p.contestedOffset, p.contestingTime = p.offset, p.answers[index].contestingTime
+		p.contestedOffset, p.contestingTime, p.contestingNode = p.offset, p.answers[index].contestingTime, p.answers[index].contestingNode
 	}
 }
 
@@ -208,6 +209,10 @@ func (p *poll) findHeldOffset(own time.Duration) time.Duration {
 	isHolding := func(a answer) bool { return p.contradictsWall(a) && p.hasStepped(a) }
 	if !slices.ContainsFunc(p.answers, isHolding) && p.sumAnswers(p.contradictsWall).count < p.sumAnswers(p.followsWall).count {
 		return 0
+	}
+	// Without a holdover, a started node prefers a middle time, which is within the bound of both outer clocks.
+	if middle := p.findMedianOffset(p.followsWall); own == 0 && middle != 0 && !slices.ContainsFunc(p.answers, isHolding) && p.isQuorum(p.compareTimes(middle)) {
+		return middle
 	}
 	if median := p.findMedianOffset(p.contradictsWall); median != 0 && p.isQuorum(p.compareTimes(median)) {
 		return median

@@ -21,8 +21,9 @@ type measurement struct {
 	wall, accepted hlc.OffsetEstimate
 	hasTime        bool
 	stableDuration time.Duration
-	// contestingTime is that of the node's sample, if isContested.
+	// contestingTime and contestingNode are those of the node's sample, if isContested. Otherwise contestingNode is the node itself.
 	contestingTime hlc.OffsetEstimate
+	contestingNode keyspace.NodeID
 	isContested    bool
 }
 
@@ -33,7 +34,7 @@ func newMeasurement(answer *wire.ClockMessage_Answer, askedAt time.Duration, now
 		wall:     hlc.EstimateOffset(time.Duration(answer.Wall), roundTrip, now),
 		accepted: hlc.EstimateOffset(time.Duration(answer.Accepted), roundTrip, now),
 		hasTime:  !answer.HasNoTime, stableDuration: time.Duration(answer.StableDuration),
-		isContested: answer.MinContestingTime != 0,
+		isContested: answer.MinContestingTime != 0, contestingNode: keyspace.NodeID(answer.ContestingNodeId),
 		contestingTime: hlc.OffsetEstimate{
 			Low:  hlc.EstimateOffset(time.Duration(answer.MinContestingTime), roundTrip, now).Low,
 			High: hlc.EstimateOffset(time.Duration(answer.MaxContestingTime), roundTrip, now).High,
@@ -54,8 +55,9 @@ type sample struct {
 	isSoleVoter bool
 	// contestedOffset is the last offset of the local wall clock that a peer's time contradicted while this node had none, or 0.
 	contestedOffset time.Duration
-	// contestingTime is the time of that peer.
+	// contestingTime is the time of that peer, which is contestingNode. The contest ends when that node leaves the cluster.
 	contestingTime hlc.OffsetEstimate
+	contestingNode keyspace.NodeID
 	// startedNodes have answered without a time during this check.
 	startedNodes map[keyspace.NodeID]bool
 	// nodes starts with this node. Unless isPartial, it is the whole cluster, which isWidened requires for the rest of the check.
@@ -83,6 +85,9 @@ func (s *sample) wasContested(offset, maxSkew time.Duration) bool {
 func (s *sample) drawNodes(self keyspace.NodeID, members []*wire.Node) (others []keyspace.NodeID) {
 	s.nodes = s.nodes[:0]
 	members = slices.Clone(members)
+	if !slices.ContainsFunc(members, func(member *wire.Node) bool { return member.Id == uint64(s.contestingNode) }) {
+		s.contestedOffset = 0
+	}
 	//nolint:forbidigo // The seed is from the caller.
 	rand.New(rand.NewPCG(s.seed, 0)).Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
 	ownIndex := slices.IndexFunc(members, func(member *wire.Node) bool { return member.Id == uint64(self) })
@@ -114,7 +119,9 @@ func (s *sample) getRetryInterval() time.Duration {
 
 func (s *sample) record(node keyspace.NodeID, answer *wire.ClockMessage_Answer, askedAt time.Duration, now hlc.Reading) {
 	if askedAt >= max(s.startedAt, s.measurements[node].askedAt) && askedAt <= now.Monotonic && s.measurements != nil {
-		s.measurements[node], s.startedNodes[node] = newMeasurement(answer, askedAt, now), s.startedNodes[node] || answer.HasNoTime
+		measured := newMeasurement(answer, askedAt, now)
+		measured.contestingNode = cmp.Or(measured.contestingNode, node)
+		s.measurements[node], s.startedNodes[node] = measured, s.startedNodes[node] || answer.HasNoTime
 	}
 }
 

@@ -119,8 +119,46 @@ func TestStartedNodeDoesNotAdoptTheTimeOfAnOutlier(t *testing.T) {
 
 func TestStartedNodeOfThreeDoesNotAdoptTheTimeOfAnOutlier(t *testing.T) {
 	c := restartNodeBesideAnOutlier(1)
-	require.Zero(knownissue.ExpectFailure(t), c.nodes[0].getError())
+	require.Empty(t, c.listUnverified())
+	require.Zero(t, c.nodes[0].getError())
 	c.nodes[1].partition = 1
 	c.run(2 * checkInterval)
 	require.Empty(t, c.listUnverified(), "after the outlier has become unreachable")
+}
+
+// The started node cannot tell which outer clock is right. If it is the outlier, it stays within the bound of its own clock and the middle one.
+func TestStartedOutlierOfThreeRecoversOnceItsClockIsCorrected(t *testing.T) {
+	for _, runDuration := range []time.Duration{checkInterval, holdoverDuration} {
+		c := newZonedCluster(1, 1, 1)
+		outlier, middle := c.nodes[0], c.nodes[1]
+		middle.slew(300 * time.Millisecond)
+		c.run(4 * checkInterval)
+		outlier.wallOffset = 900 * time.Millisecond
+		outlier.restart()
+		c.run(runDuration)
+		require.Equal(t, outlier.wallOffset, outlier.getError())
+		middle.partition, outlier.wallOffset = 1, 0
+		correctedAt := c.elapsed
+		for c.run(testTickInterval); outlier.Read().IsUnverified; c.run(testTickInterval) {
+			require.Less(t, c.elapsed-correctedAt, holdoverDuration+checkInterval)
+		}
+		t.Logf("corrected after %s, and verified %s later", runDuration, c.elapsed-correctedAt)
+		require.Zero(t, outlier.getError())
+	}
+}
+
+func TestContestEndsWhenItsNodeLeavesTheCluster(t *testing.T) {
+	c := newZonedCluster(1, 1, 1)
+	contesting := c.nodes[2]
+	for index, node := range c.nodes[:2] {
+		node.wallOffset, node.partition, node.isBridge = time.Hour, 1, index == 0
+		node.restart()
+	}
+	c.run(time.Second)
+	contesting.partition, c.nodes[0].isBridge = 2, false
+	c.run(2 * startTimeout)
+	require.Subset(t, c.listUnverified(), []int{0, 1}, "the node is only silent")
+	c.members = c.members[:2]
+	c.run(2 * startTimeout)
+	require.Subset(t, []int{2}, c.listUnverified())
 }

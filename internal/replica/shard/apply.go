@@ -47,11 +47,14 @@ func decodeEntry(entry *raftpb.Entry, command *wire.Command) (change *raftpb.Con
 	return change, command.UnmarshalVTUnsafe(data)
 }
 
-// DecodeNewDescriptor returns nil unless entry changes the members.
-func DecodeNewDescriptor(entry *raftpb.Entry) (*wire.Descriptor, error) {
-	var command wire.Command
-	_, err := decodeEntry(entry, &command)
-	return command.NewDescriptor, err
+// DecodeCommand returns the command of entry, and shares memory with it. A leader's first entry has none, and gives nil.
+func DecodeCommand(entry *raftpb.Entry) (*wire.Command, error) {
+	if len(entry.Data) == 0 {
+		return nil, nil
+	}
+	command := &wire.Command{}
+	_, err := decodeEntry(entry, command)
+	return command, err
 }
 
 func (r *Replica) applyEntry(entry *raftpb.Entry) error {

@@ -18,7 +18,9 @@ func (r *Replica) proposeWrites() {
 		isDiskFull := r.isAnyDiskFull()
 		count := 0
 		for _, call := range l.writes {
-			if p.byteCount >= maxProposalBytes || count >= maxProposalWrites || p.command.Fence != nil || p.changesDescriptor() {
+			// A split has an entry of its own, which a rebuild can omit without losing a write (S8).
+			if p.byteCount >= maxProposalBytes || count >= maxProposalWrites || p.command.Fence != nil || p.changesDescriptor() ||
+				(count > 0 && call.Request.Operation == wire.Operation_OPERATION_SPLIT) {
 				break
 			}
 			count++

@@ -60,25 +60,41 @@ func HasHadLeader(progress *wire.ReplicaProgress) bool {
 	return consensus.HasAppliedEntry(&wire.ShardState{AppliedIndex: progress.LastEntry.GetIndex()})
 }
 
-// describeProgress reads the log up to its end, or to the replica's own removal.
+// describeProgress reads the log up to its end, to the replica's own removal, or to a split that may never have committed.
+//
+// Another leader may have committed a split with the same new shard ID, and applying both would give that shard two
+// histories. No leader proposes a command behind a split that it has not applied (S1, T4), so one proves the commit.
 func (s *Store) describeProgress(slot *slot) *wire.ReplicaProgress {
 	state := slot.replica.State()
-	last := &wire.EntryID{Index: state.AppliedIndex, Term: state.AppliedTerm}
-	progress := &wire.ReplicaProgress{Shard: state.Shard, NodeId: uint64(s.config.Node), Stamp: state.Stamp, LastEntry: last}
+	progress := &wire.ReplicaProgress{
+		Shard: state.Shard, NodeId: uint64(s.config.Node), Stamp: state.Stamp, LastEntry: &wire.EntryID{Index: state.AppliedIndex, Term: state.AppliedTerm},
+	}
+	last, followsUnprovenSplit := progress.LastEntry, false
 	for last.Index < consensus.GetLastEntry(slot.log).Index {
-		var changed *wire.Descriptor
+		var command *wire.Command
 		entries, err := slot.log.Entries(last.Index+1, last.Index+2, 0)
 		if err == nil {
-			changed, err = shard.DecodeNewDescriptor(entries[0])
+			command, err = shard.DecodeCommand(entries[0])
 		}
-		// safeguard: S8-tail-after-change
-		if !s.check(err) || changed.HasRemoved(slot.replica.Member.ID()) {
+		if !s.check(err) {
 			break
 		}
-		last.Index, last.Term = entries[0].GetIndex(), entries[0].GetTerm()
-		// safeguard: S8-log-tail
-		progress.HasLogTail, progress.LoggedShard = true, cmp.Or(changed, progress.LoggedShard)
+		if command != nil {
+			progress.LastEntry = last
+			followsUnprovenSplit = command.Reshape.GetCreated() != nil && entries[0].GetIndex() > slot.log.HardState().Commit
+		}
+		// safeguard: S8-tail-after-change
+		if command.GetNewDescriptor().HasRemoved(slot.replica.Member.ID()) {
+			break
+		}
+		last = &wire.EntryID{Index: entries[0].GetIndex(), Term: entries[0].GetTerm()}
+		// safeguard: S8-uncommitted-split
+		if !followsUnprovenSplit {
+			progress.LastEntry, progress.LoggedShard = last, cmp.Or(command.GetNewDescriptor(), progress.LoggedShard)
+		}
 	}
+	// safeguard: S8-log-tail
+	progress.HasLogTail = progress.LastEntry.Index > state.AppliedIndex
 	return progress
 }
 

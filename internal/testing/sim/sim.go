@@ -265,8 +265,8 @@ func (c *Cluster) waitForSuccess(description string, attempt func() error) {
 		if err == nil {
 			return
 		}
-		if c.now > deadline && c.isAwaitingHoldover() {
-			deadline = c.commonStepAt + holdoverTimeout
+		if c.isAwaitingHoldover() {
+			deadline = max(deadline, c.commonStepAt+holdoverTimeout)
 		}
 		if c.now > deadline {
 			c.Errorf("expected within %s that %s: %w\n%s", timeout, description, err, c.describeReplicas())
