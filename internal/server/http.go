@@ -108,7 +108,6 @@ func (h *httpHandler) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 	case err != nil:
 		if result = convertToHTTPError(err); result.status == http.StatusUnauthorized {
 			header["WWW-Authenticate"] = authenticationChallenges
-			header.Set("Connection", "close")
 		}
 	case route == nil && len(allowedMethods) == 0:
 		result = newErrorResponse(http.StatusNotFound, "not_found", fmt.Sprintf("no endpoint has the path %.256q; GET /endpoints lists them", path))

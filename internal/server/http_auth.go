@@ -30,8 +30,10 @@ func (h *httpHandler) authorize(request *http.Request, route *route, variables p
 	}
 	principal, err := h.config.Authenticator.Authenticate(request.Context(), request.TLS, request.Header["Authorization"])
 	localAddress, _ := request.Context().Value(http.LocalAddrContextKey).(net.Addr)
-	connlimit.FindConnection(localAddress).RecordCredentials()
+	connection := connlimit.FindConnection(localAddress)
+	connection.RecordCredentials()
 	if err != nil {
+		connection.EndHandshake() // The connection stays open, and must not keep the protection of a handshake.
 		return request, err
 	}
 	var id keyspace.TenantID
@@ -59,7 +61,7 @@ func checkHost(header, loopbackHost string) error {
 		return nil
 	}
 	return wire.Errorf(wire.Code_CODE_PERMISSION_DENIED,
-		"the Host header is %.64q; an unsecured loopback node accepts only an IP address, localhost or %s", header, loopbackHost)
+		"the Host header is %.64q; an unsecured loopback node accepts only an IP address, localhost or %s: a proxy must send one of those", header, loopbackHost)
 }
 
 // checkOrigin refuses what a page of another origin makes a browser send, with the browser's network
@@ -74,10 +76,13 @@ func checkOrigin(request *http.Request) error {
 		if len(header["Origin"]) == 0 || (err == nil && origin.Host != "" && origin.Host == request.Host) {
 			return nil
 		}
+		return wire.Errorf(wire.Code_CODE_PERMISSION_DENIED,
+			"the Origin header %.64q does not match the Host header %.64q: a web page of another origin sent the request, or a proxy has replaced Host",
+			header.Get("Origin"), request.Host)
 	case dashboard.IsNavigation(request):
 		return nil
 	}
-	return wire.Errorf(wire.Code_CODE_PERMISSION_DENIED, "the Origin or Sec-Fetch-Site header shows a request from a web page of another origin")
+	return wire.Errorf(wire.Code_CODE_PERMISSION_DENIED, "the Sec-Fetch-Site header shows a request from a web page of another origin")
 }
 
 // setSecurityHeaders keeps a response from being cached, reinterpreted, or embedded in another origin's page.

@@ -83,13 +83,20 @@ func hasLargeBody(request *http.Request) bool {
 
 // writeThenDiscardBody answers at once, then consumes the body within limits. Many clients send the
 // whole body before they read, and would see a connection reset in place of the response.
+// The connection stays open after a complete body, because a proxy shares it among tenants.
 func writeThenDiscardBody(writer http.ResponseWriter, request *http.Request, result response) {
 	controller := http.NewResponseController(writer)
-	// Each error means that the client is gone or slow. The connection closes in any case.
+	// Each error means that the client is gone or slow.
 	_ = controller.EnableFullDuplex()
-	writer.Header().Set("Connection", "close")
+	if request.ContentLength > maxDiscardBytes {
+		writer.Header().Set("Connection", "close")
+	}
 	writeResponse(writer, result)
 	_ = controller.Flush()
 	_ = controller.SetReadDeadline(time.Now().Add(discardTimeout))
-	_, _ = io.CopyN(io.Discard, request.Body, maxDiscardBytes)
+	if _, err := io.CopyN(io.Discard, request.Body, maxDiscardBytes+1); !errors.Is(err, io.EOF) {
+		if connection, _, err := controller.Hijack(); err == nil { // The rest of the body must not pass for the next request.
+			_ = connection.Close()
+		}
+	}
 }

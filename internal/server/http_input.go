@@ -6,6 +6,7 @@ import (
 	"math"
 	"net/http"
 	"net/url"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -30,6 +31,9 @@ const (
 var restrictedHeaders = []string{
 	idempotencyHeader, ifMatchHeader, ifNoneMatchHeader, "If-Modified-Since", "If-Unmodified-Since", "If-Range", "Content-Range",
 }
+
+// entityTagPattern captures the version of an ETag. A proxy that compresses a response marks the tag as weak, or appends the coding.
+var entityTagPattern = regexp.MustCompile(`^(?:W/)?"([^"]*?)(?:-(?:gzip|br|deflate|zstd))?"$`)
 
 // emptyValueParameters count as absent when they are empty, which changes neither the timestamp of a read nor its guarantees.
 var emptyValueParameters = []string{"prefix", "start", "end", "page_token", "limit", "timeout", "allow_follower"}
@@ -208,8 +212,8 @@ func (in *input) getIfMatch() kvclient.OptionalTimestamp {
 		return kvclient.OptionalTimestamp{}
 	}
 	text := value
-	if len(text) >= 2 && text[0] == '"' && text[len(text)-1] == '"' {
-		text = text[1 : len(text)-1]
+	if match := entityTagPattern.FindStringSubmatch(value); match != nil {
+		text = match[1]
 	}
 	timestamp, err := hlc.Parse(text)
 	if err != nil {

@@ -88,7 +88,7 @@ func testHTTPBadInput(t *testing.T, api *httpClient) {
 		{"PUT", key + "?timeout=2h", "x", nil, invalid, "1h"},
 		{"PUT", key, "x", []string{"If-Match", "*"}, invalid, "If-Match"},
 		{"PUT", key, "x", []string{"If-Match", ""}, invalid, "If-Match"},
-		{"PUT", key, "x", []string{"If-Match", `W/"1"`}, invalid, "If-Match"},
+		{"PUT", key, "x", []string{"If-Match", `W/1`}, invalid, "If-Match"},
 		{"PUT", key, "x", []string{"If-Match", `"1", "2"`}, invalid, "If-Match"},
 		{"PUT", key, "x", []string{"If-Match", `"1"`, "If-Match", `"2"`}, invalid, "2 times"},
 		{"PUT", key, "x", []string{"If-None-Match", `"1"`}, invalid, "If-None-Match"},

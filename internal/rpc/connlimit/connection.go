@@ -129,9 +129,9 @@ func (c *Connection) EndRequest() {
 	}
 }
 
-// EndHandshake shortens the grace period of a connection that is still Unauthenticated.
+// EndHandshake shortens the grace period of a connection that is still Unauthenticated. It does nothing on a nil connection.
 func (c *Connection) EndHandshake() {
-	if c.getClass() != Unauthenticated {
+	if c == nil || c.getClass() != Unauthenticated {
 		return
 	}
 	c.recordHandshakeSuccess()

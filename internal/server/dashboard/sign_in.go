@@ -43,7 +43,6 @@ func RefuseNavigation(writer http.ResponseWriter, request *http.Request, cause s
 	}
 	header.Set("Content-Security-Policy", "default-src 'none'; frame-ancestors 'none'")
 	header.Set("Content-Type", "text/html; charset=utf-8")
-	header.Set("Connection", "close")
 	writer.WriteHeader(status)
 	_, _ = fmt.Fprintf(writer, signInPage, html.EscapeString(cause), digest) // An error means that the client is gone.
 }
