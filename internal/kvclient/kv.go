@@ -11,6 +11,7 @@ import (
 	"regexp"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/base/hlc"
 	"github.com/driftproof/driftproof/internal/base/task"
@@ -152,4 +153,9 @@ func (o OptionalTimestamp) CorrectError(err error) error {
 		return nil
 	}
 	return o.correctMessage(wire.ErrorResponse(err)).Err()
+}
+
+// WithTimeoutName is router.WithTimeoutName.
+func WithTimeoutName(ctx context.Context, timeout time.Duration) context.Context {
+	return router.WithTimeoutName(ctx, timeout)
 }

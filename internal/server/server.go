@@ -64,6 +64,7 @@ func runSession[T any](ctx context.Context, config *Config, timeout time.Duratio
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	ctx = kvclient.WithTimeoutName(ctx, timeout)
 	for {
 		session := auth.GetPrincipal(ctx).NewSession(db, after)
 		result, err = operation(ctx, session)

@@ -20,6 +20,8 @@ func TestNodeThatIsCutOffFailsItsProbe(t *testing.T) {
 	harness.SetBlockedPeers(t, isolated, others...)
 	harness.WaitUntil(t, "the probe fails", func() bool { return !probe.Send(t.Context(), isolated).IsSuccess() })
 	require.Contains(t, probe.Send(t.Context(), isolated).Body, "cut off")
+	read := harness.Tenant{Name: tenantName}.MakeGet("key").AddParameter("timeout", "200ms")
+	require.Contains(t, read.Send(t.Context(), isolated).Body, "timed out after 200ms")
 	for _, other := range others {
 		probe.RequireSuccess(t, other)
 	}

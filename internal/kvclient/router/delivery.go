@@ -249,7 +249,7 @@ func rankRefusal(code wire.Code) refusalRank {
 
 // describeFailure returns the response for a request that timed out or was canceled.
 func (d *delivery) describeFailure(ctx context.Context) *wire.Response {
-	code, cause := wire.Code_CODE_UNAVAILABLE, "no attempt was sent"
+	code, cause := wire.Code_CODE_UNAVAILABLE, "no time was left for the operation's next request"
 	switch refusal := d.refusal; {
 	case refusal != nil && refusal.Code != wire.Code_CODE_REDIRECT:
 		cause = refusal.Message
@@ -263,11 +263,7 @@ func (d *delivery) describeFailure(ctx context.Context) *wire.Response {
 	case refusal != nil:
 		cause = fmt.Sprintf("shard %d has no leader", d.request.ShardId)
 	}
-	ending := "timed out"
-	if errors.Is(ctx.Err(), context.Canceled) || errors.Is(d.callError, ErrClosed) {
-		ending = "was canceled"
-	}
-	return wire.Refusef(code, "request %s after %v: %s", ending, d.now.Sub(d.startedAt).Round(time.Millisecond), cause)
+	return wire.Refusef(code, "request %s: %s", d.describeEnding(ctx), cause)
 }
 
 // conclude applies T11: after an unresolved attempt, a refusal of a later one does not mean "not applied".
