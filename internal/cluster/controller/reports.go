@@ -115,6 +115,9 @@ func (c *cluster) recordReport(entry *nodeEntry, report *wire.NodeReport, now ti
 			continue
 		}
 		entry.servedTerms[route.Shard.ID()], c.hasChanged = route.Term, true
+		if shard.route.Term == route.Term {
+			shard.outage.recordLeader(now, c.getHandoverTimeout())
+		}
 		if served.Load != nil && shard.route.Term == route.Term && bytes.Equal(shard.route.Shard.EndKey, route.Shard.EndKey) {
 			shard.recordLoad(served.Load, now, c.policy.TransferCooldown)
 			if shard.history.HasJustJumped() && shard.load.Rate > max(c.meanRate, c.policy.BusyRate) {
@@ -124,11 +127,15 @@ func (c *cluster) recordReport(entry *nodeEntry, report *wire.NodeReport, now ti
 	}
 }
 
-// removeServedShard also sets handoverUntil, if entry has served shard id in the shard's newest term.
+func (c *cluster) getHandoverTimeout() time.Duration {
+	return handoverReportCount * c.getSteadyReportInterval()
+}
+
+// removeServedShard also begins an outage, if entry has served shard id in the shard's newest term.
 func (c *cluster) removeServedShard(entry *nodeEntry, id keyspace.ShardID, now time.Time) {
 	term, wasServed := entry.servedTerms[id]
 	if shard := c.shardsByID[id]; wasServed && shard != nil && shard.route.Term == term {
-		shard.handoverUntil = now.Add(handoverReportCount * c.getSteadyReportInterval())
+		shard.outage.recordLoss(now)
 	}
 	delete(entry.servedTerms, id)
 }

@@ -27,8 +27,7 @@ type shardEntry struct {
 	isPresplit bool
 	splitAt    time.Time
 	learners   placement.LearnerProgress
-	// handoverUntil is the deadline for a successor's report after the leader has stopped reporting the shard.
-	handoverUntil time.Time
+	outage     outage
 }
 
 func (s *shardEntry) getSpan() keyspace.Span { return s.route.Shard.Span() }

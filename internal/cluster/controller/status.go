@@ -32,14 +32,14 @@ func (c *cluster) isAwaitingReports(now time.Time) bool {
 // getStatus is buildStatus from the last reports alone.
 func (c *cluster) getStatus(now time.Time) *wire.ClusterStatus { return c.buildStatus(nil, now) }
 
-// countUnavailableShards is the count of getStatus without the shards whose handoverUntil is after now.
+// countUnavailableShards is the count of getStatus without the shards in a handover, and with those whose leaders flap.
 // Two leaders report independently, so the reports show a handover as a period without a leader.
 func (c *cluster) countUnavailableShards(now time.Time) uint64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	count := uint64(c.shards.countGaps())
+	count, timeout := uint64(c.shards.countGaps()), c.getHandoverTimeout()
 	for _, shard := range c.shards {
-		if !c.isServing(shard, now) && !now.Before(shard.handoverUntil) {
+		if shard.outage.isUnavailable(c.isServing(shard, now), now, timeout) {
 			count++
 		}
 	}

@@ -1,13 +1,13 @@
 package controller
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/internal/cluster/reporting"
-	"github.com/driftproof/driftproof/internal/testing/knownissue"
 )
 
 func TestUnavailableCountOmitsAHandoverUntilItsDeadline(t *testing.T) {
@@ -36,18 +36,30 @@ func TestUnavailableCountOmitsAHandoverUntilItsDeadline(t *testing.T) {
 	}
 }
 
-func TestShardThatLosesEachLeaderAtOnceIsCountedAsUnavailable(t *testing.T) {
+// countEachSecond returns a digit for each second. One shard has a leader in the seconds in which pattern has an L.
+func countEachSecond(t *testing.T, pattern string) (counts string) {
 	plan := makePlan(t, 6, 1, 1, 1)
 	c, reports := loadPlan(plan, 1), makeReports(plan)
 	leader, served := reports[1], reports[1].Serving
-	var maxCount uint64
-	for second := range 60 {
-		if leader.Serving = served[1:]; second%4 == 0 {
+	for second, state := range pattern {
+		if leader.Serving = served[1:]; state == 'L' {
 			leader.Serving = served
 		}
 		now := startTime.Add(time.Duration(second) * time.Second)
 		sendReports(t, c, now, reports...)
-		maxCount = max(maxCount, c.countUnavailableShards(now))
+		counts += fmt.Sprint(c.countUnavailableShards(now))
 	}
-	require.EqualValues(knownissue.ExpectFailure(t), 1, maxCount)
+	return counts
+}
+
+func TestShardThatLosesEachLeaderAtOnceIsCountedAsUnavailable(t *testing.T) {
+	require.Equal(t,
+		"0000000111111111111111111000000",
+		countEachSecond(t, "L...L...L...L...L...LLLLLLL...L"))
+}
+
+func TestUnavailableCountOmitsShortHandoversAndEndsWithASingleOutage(t *testing.T) {
+	require.Equal(t,
+		"000000000000000000001110",
+		countEachSecond(t, "L.LL.LL.LLLLLLL........L"))
 }
