@@ -158,6 +158,7 @@ linters:
           files: ["!$test", "**/internal/cluster/membership/*.go", "**/internal/node/core/*.go"]
           deny: *module
           allow:
+            - github.com/driftproof/driftproof/internal/cluster/reporting
             - github.com/driftproof/driftproof/internal/cluster/agent
             - github.com/driftproof/driftproof/internal/cluster/controller
             - github.com/driftproof/driftproof/internal/cluster/placement
