@@ -31,6 +31,9 @@ const (
 	maxMeasuredEntries = 4096
 	// An estimate that is too high by at most estimateToleranceBytes may split a shard.
 	estimateToleranceBytes = 256 << 10
+	// splitSearchGrowth is the factor by which a shard without a split key must grow before the next search.
+	// All searches together then read a constant multiple of what was written.
+	splitSearchGrowth = 1.125
 	// steadySplitKeyDelay is how long a key must divide the requests of a shard that has no busy node. A moving load does not reach it.
 	steadySplitKeyDelay = 20 * time.Second
 )
@@ -92,6 +95,8 @@ type shardMeter struct {
 	hasRequestsSinceEstimate bool
 	// sizes holds at most sizeWindow estimates, oldest first.
 	sizes []uint64
+	// searchedBytes is the lowest size since the last search for a split key, or 0.
+	searchedBytes uint64
 }
 
 func newMeter(config *Config) *meter {
@@ -207,10 +212,13 @@ func (m *meter) updateSize(shard *shardMeter, span keyspace.Span, splitBytes uin
 	shard.sizes = append(shard.sizes[max(0, len(shard.sizes)+1-sizeWindow):], estimate)
 	sizeBytes := slices.Sorted(slices.Values(shard.sizes))[(len(shard.sizes)-1)/2]
 	shard.current.sizeBytes, shard.current.hasSize, shard.sizedAt, shard.hasRequestsSinceEstimate = sizeBytes, true, now, false
+	shard.searchedBytes = min(shard.searchedBytes, sizeBytes)
+	hasGrown := float64(sizeBytes) > splitSearchGrowth*float64(shard.searchedBytes)
 	if splitBytes == 0 || sizeBytes <= splitBytes {
-		shard.current.sizeSplitKey = nil
-	} else if shard.current.sizeSplitKey == nil && !m.isOverestimated(span, sizeBytes, splitBytes) {
+		shard.current.sizeSplitKey, shard.searchedBytes = nil, 0
+	} else if shard.current.sizeSplitKey == nil && hasGrown && !m.isOverestimated(span, sizeBytes, splitBytes) {
 		shard.current.sizeSplitKey, _ = m.config.Engine.FindSplitKey(span) // The search reads all of the span's keys.
+		shard.searchedBytes = sizeBytes
 	}
 }
 

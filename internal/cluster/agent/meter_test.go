@@ -3,6 +3,7 @@ package agent
 import (
 	"fmt"
 	"log/slog"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -77,4 +78,29 @@ func TestOnlyALastingSizeSplitsAShard(t *testing.T) {
 		m.updateSize(shard, keyspace.FullSpan(), 100, startTime)
 	}
 	require.NotNil(t, shard.current.sizeSplitKey)
+}
+
+// indivisibleEngine has no split key, and counts the searches for one.
+type indivisibleEngine struct {
+	scriptedEngine
+	searchCount int
+}
+
+func (e *indivisibleEngine) FindSplitKey(keyspace.Span) (keyspace.Key, error) {
+	e.searchCount++
+	return nil, nil
+}
+
+func TestShardWithoutASplitKeyIsSearchedAgainOnlyAfterItHasGrown(t *testing.T) {
+	engine, shard := &indivisibleEngine{}, &shardMeter{}
+	m := newMeter(&Config{Engine: engine})
+	for _, step := range []struct {
+		sizeBytes   uint64
+		searchCount int
+	}{{1000, 1}, {1100, 1}, {1200, 2}, {500, 2}, {600, 3}, {100, 3}, {101, 4}} {
+		for engine.sizes = slices.Repeat([]uint64{step.sizeBytes}, 2*sizeWindow); len(engine.sizes) > 0; {
+			m.updateSize(shard, keyspace.FullSpan(), 100, startTime)
+		}
+		require.Equal(t, step.searchCount, engine.searchCount, "at %d bytes", step.sizeBytes)
+	}
 }
