@@ -35,6 +35,8 @@ spec:
     metadata:
       labels: {app: driftproof}
     spec:
+      # It covers --shutdown-delay, which replaces a preStop hook, and the requests in progress.
+      terminationGracePeriodSeconds: 30
       automountServiceAccountToken: false
       enableServiceLinks: false
       securityContext:
@@ -62,7 +64,6 @@ spec:
             - --join=driftproof-0.$(DOMAIN):7400,driftproof-1.$(DOMAIN):7400,driftproof-2.$(DOMAIN):7400
             - --zone=$(ZONE)
             - --cert-dir=/certs
-            - --memory=4GiB
           env:
             - name: POD_NAME
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
@@ -81,7 +82,7 @@ spec:
             httpGet: {path: /readyz, port: http, scheme: HTTPS}
             periodSeconds: 2
           resources:
-            # Half of the memory is for the page cache.
+            # The node takes half of the limit, and leaves the rest to the page cache.
             requests: {cpu: "2", memory: 8Gi}
             limits: {memory: 8Gi}
           securityContext:
@@ -104,3 +105,13 @@ spec:
         accessModes: [ReadWriteOnce]
         resources:
           requests: {storage: 100Gi}
+---
+# HTTP and gRPC clients use this Service. Unlike the headless one, it omits a pod that is starting, stopping or cut off.
+apiVersion: v1
+kind: Service
+metadata: {name: driftproof-client}
+spec:
+  selector: {app: driftproof}
+  ports:
+    - {name: grpc, port: 7400}
+    - {name: http, port: 7401}

@@ -29,7 +29,7 @@ SIGTERM, then stops its nodes. It does not restart a node that dies.`,
 	flags.IntVar(&config.ShardCount, "shards", 16, "number of shards of a new cluster")
 	flags.StringVar(&config.Directory, "data-dir", "driftproof-data", "directory for the nodes' data and logs")
 	flags.IntVar(&config.BasePort, "base-port", 7400, "first port; each node takes two, for gRPC and HTTP")
-	flags.StringVar(&config.Memory, "memory", "", "each node's --memory (default: the node's)")
+	flags.StringVar(&config.Memory, "memory", "", "each node's --memory (default: 2GiB)")
 	flags.BoolVar(&config.FaultInjection, "fault-injection", false, "serve PUT /debug/faults on every node")
 	flags.BoolVar(&config.IsSecure, "secure", false, "require TLS and tokens; creates a CA and admin.token in the data directory")
 	retention := addPositiveDurationFlag(command, "retention", 0, "how long old versions stay readable (default: the stored value, else the node's)")

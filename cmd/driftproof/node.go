@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/driftproof/driftproof/internal/cluster/exitnotice"
 	"github.com/driftproof/driftproof/internal/node"
 )
 
@@ -30,11 +31,17 @@ func newNodeCommand() *cobra.Command {
 			if config.Logger, err = createLogger(command.ErrOrStderr(), logFormat, logLevel); err != nil {
 				return err
 			}
+			if !command.Flags().Changed("memory") {
+				config.Memory = node.GetDefaultMemory()
+			}
 			for index, seed := range config.Seeds {
 				config.Seeds[index] = strings.TrimSpace(seed)
 			}
 			// The loss of a terminal or of the log's reader must not stop a node. systemd would not restart it after either signal.
 			signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE)
+			if err := exitnotice.RunAsInit(); err != nil {
+				return err
+			}
 			return node.Run(command.Context(), config)
 		},
 	}
@@ -51,7 +58,7 @@ func newNodeCommand() *cobra.Command {
 	flags.DurationVar(&config.GCInterval, "gc-interval", node.DefaultGCInterval, "how often the garbage-collection watermark advances")
 	flags.DurationVar(&config.MaxClockSkew, "max-clock-skew", node.DefaultMaxClockSkew,
 		"clock difference between nodes above which writes are refused")
-	flags.Var(&config.Memory, "memory", "target for resident memory, nearly half of it for the storage engine")
+	flags.Var(&config.Memory, "memory", "target for resident memory, nearly half of it for the storage engine; under a cgroup limit, the default is half of that")
 	flags.DurationVar(&config.RepairDelay, "repair-delay", node.DefaultRepairDelay,
 		"how long a node is down before its replicas are rebuilt elsewhere")
 	flags.Var(&config.SplitSize, "split-size", "size above which a shard splits")

@@ -19,3 +19,11 @@ func TestBusyTimeIsTheLargerOfProcessAndMachine(t *testing.T) {
 		require.Equal(t, test.expected, meter.addSample(time.Unix(110, 0), 5*time.Second, test.idleAfter)-before, name)
 	}
 }
+
+func TestProcessTimeIsRelativeToTheQuota(t *testing.T) {
+	one, half := newCPUMeter(cgroupLimits{coreCount: 1}), newCPUMeter(cgroupLimits{coreCount: 0.5})
+	before, underHalf, after := one.readProcessTime(), half.readProcessTime(), one.readProcessTime()
+	require.Positive(t, before)
+	require.GreaterOrEqual(t, underHalf, 2*before)
+	require.LessOrEqual(t, underHalf, 2*after)
+}

@@ -137,6 +137,7 @@ func (p *process) runNode(ctx context.Context, listeners listeners) error {
 }
 
 func (p *process) makeCoreConfig(pool *batchconn.Pool, bootDirectory string) core.Config {
+	cpu := newCPUMeter(readCgroupLimits("/"))
 	return core.Config{
 		DataDirectory:     p.config.DataDirectory,
 		Address:           p.endpoints.grpcAdvertised,
@@ -156,8 +157,8 @@ func (p *process) makeCoreConfig(pool *batchconn.Pool, bootDirectory string) cor
 		FS:                p.fileSystem,
 		ExitToken:         p.observer.GetToken(),
 		Batcher:           p.batcher,
-		ReadProcessTime:   readProcessTimePerCore,
-		ReadCPUTime:       new(cpuMeter).readTimes,
+		ReadProcessTime:   cpu.readProcessTime,
+		ReadCPUTime:       cpu.readTimes,
 		TakeSegmentCounts: p.takeSegmentCounts,
 		BootFS:            vfs.Default,
 		BootDirectory:     bootDirectory,

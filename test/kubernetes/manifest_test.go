@@ -50,11 +50,13 @@ func TestDecoderRefusesSchemaViolations(t *testing.T) {
 func TestManifestMatchesSchemaAndResolvesReferences(t *testing.T) {
 	objects, err := decodeManifest(readManifest(t))
 	require.NoError(t, err)
-	require.Len(t, objects, 3)
+	require.Len(t, objects, 4)
 	service, budget, set := objects[0].(*core.Service), objects[1].(*policy.PodDisruptionBudget), objects[2].(*apps.StatefulSet)
 	pod, container := set.Spec.Template, set.Spec.Template.Spec.Containers[0]
 	require.Equal(t, service.Name, set.Spec.ServiceName)
-	for _, selector := range []map[string]string{service.Spec.Selector, budget.Spec.Selector.MatchLabels, set.Spec.Selector.MatchLabels} {
+	clientService := objects[3].(*core.Service)
+	require.False(t, clientService.Spec.PublishNotReadyAddresses)
+	for _, selector := range []map[string]string{service.Spec.Selector, clientService.Spec.Selector, budget.Spec.Selector.MatchLabels, set.Spec.Selector.MatchLabels} {
 		require.Equal(t, pod.Labels, selector)
 	}
 

@@ -27,8 +27,9 @@ var credentialVariablePattern = regexp.MustCompile(`^DRIFTPROOF_(CA_FILE|TOKEN|T
 
 // listNodeEnvironment omits the credentials and the --insecure that the user has set for some other cluster.
 func listNodeEnvironment() []string {
-	// This package polls /readyz, but is no load balancer. A later entry takes precedence.
-	return append([]string{"DRIFTPROOF_NODE_SHUTDOWN_DELAY=0s"}, slices.DeleteFunc(os.Environ(), credentialVariablePattern.MatchString)...)
+	// This package polls /readyz, but is no load balancer. Its nodes share one cgroup, so none may take half of the limit. Later entries take precedence.
+	defaults := []string{"DRIFTPROOF_NODE_SHUTDOWN_DELAY=0s", "DRIFTPROOF_NODE_MEMORY=2GiB"}
+	return append(defaults, slices.DeleteFunc(os.Environ(), credentialVariablePattern.MatchString)...)
 }
 
 // getSecurityFiles returns the paths within c.Directory.
