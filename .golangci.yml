@@ -41,9 +41,9 @@ linters:
             - github.com/driftproof/driftproof/internal/base/task
         io:
           list-mode: lax
-          files: ["!$test", "**/internal/storage/mvcc/*.go", "**/internal/storage/raftlog/*.go", "**/internal/rpc/framing/*.go", "**/internal/kvclient/router/*.go",
+          files: ["!$test", "**/internal/storage/mvcc/*.go", "**/internal/storage/raftlog/*.go", "**/internal/rpc/framing/*.go", "**/internal/rpc/batchwire/*.go", "**/internal/kvclient/router/*.go",
             "**/internal/replica/clustertime/*.go", "**/internal/storage/bootmemory/*.go",
-            "**/internal/admission/membudget/*.go", "**/internal/testing/history/*.go", "**/internal/server/dashboard/*.go", "**/internal/storage/datadir/*.go"]
+            "**/internal/admission/*.go", "**/internal/testing/history/*.go", "**/internal/server/dashboard/*.go", "**/internal/storage/datadir/*.go"]
           deny: *module
           allow:
             - github.com/driftproof/driftproof/internal/base/clusterversion
@@ -52,6 +52,7 @@ linters:
             - github.com/driftproof/driftproof/internal/base/hlc
             - github.com/driftproof/driftproof/internal/base/keyspace
             - github.com/driftproof/driftproof/internal/base/task
+            - github.com/driftproof/driftproof/internal/rpc/batchwire
             - github.com/driftproof/driftproof/internal/storage/valuefile
             - github.com/driftproof/driftproof/internal/wire
         network:
@@ -60,7 +61,7 @@ linters:
           deny: *module
           allow:
             - github.com/driftproof/driftproof/internal/rpc/framing
-            - github.com/driftproof/driftproof/internal/admission/membudget
+            - github.com/driftproof/driftproof/internal/admission
             - github.com/driftproof/driftproof/internal/base/clusterversion
             - github.com/driftproof/driftproof/internal/cluster/health
             - github.com/driftproof/driftproof/internal/base/hlc
@@ -117,13 +118,14 @@ linters:
             - github.com/driftproof/driftproof/internal/wire
         client:
           list-mode: lax
-          files: ["!$test", "**/internal/rpc/batchconn/*.go", "**/internal/security/auth/*.go", "**/internal/security/clientauth/*.go", "**/internal/server/apijson/*.go", "**/client/*.go"]
+          files: ["!$test", "**/internal/rpc/batchconn/*.go", "**/internal/rpc/batchserver/*.go", "**/internal/security/auth/*.go", "**/internal/security/clientauth/*.go", "**/internal/server/apijson/*.go", "**/client/*.go"]
           deny: *module
           allow:
             - github.com/driftproof/driftproof/internal/security/auth
             - github.com/driftproof/driftproof/internal/security/clientauth
             - github.com/driftproof/driftproof/internal/rpc/batchconn
-            - github.com/driftproof/driftproof/internal/admission/membudget
+            - github.com/driftproof/driftproof/internal/rpc/batchwire
+            - github.com/driftproof/driftproof/internal/admission
             - github.com/driftproof/driftproof/internal/security/certs
             - github.com/driftproof/driftproof/internal/rpc/framing
             - github.com/driftproof/driftproof/internal/base/clusterversion
@@ -144,7 +146,7 @@ linters:
             - github.com/driftproof/driftproof/internal/security/clientauth
             - github.com/driftproof/driftproof/internal/security/certs
             - github.com/driftproof/driftproof/internal/rpc/connlimit
-            - github.com/driftproof/driftproof/internal/admission/membudget
+            - github.com/driftproof/driftproof/internal/admission
             - github.com/driftproof/driftproof/internal/server/dashboard
             - github.com/driftproof/driftproof/internal/testing/faults
             - github.com/driftproof/driftproof/internal/base/clusterversion
@@ -192,6 +194,7 @@ linters:
             - github.com/driftproof/driftproof/internal/security/auth
             - github.com/driftproof/driftproof/internal/security/clientauth
             - github.com/driftproof/driftproof/internal/rpc/batchconn
+            - github.com/driftproof/driftproof/internal/rpc/batchwire
             - github.com/driftproof/driftproof/internal/storage/bootmemory
             - github.com/driftproof/driftproof/internal/tools/bulk
             - github.com/driftproof/driftproof/internal/storage/datadir
@@ -233,6 +236,15 @@ linters:
             - { pkg: github.com/driftproof/driftproof/internal/tools/localcluster, desc: *above }
             - { pkg: github.com/driftproof/driftproof/internal/testing/sim, desc: *above }
             - { pkg: github.com/driftproof/driftproof/internal/testing/workload, desc: *above }
+        # These are all the packages that a program links with the public client.
+        public-client:
+          files: ["!$test", "**/client/*.go", "**/internal/kvclient/*.go", "**/internal/kvclient/router/*.go", "**/internal/rpc/batchconn/*.go",
+            "**/internal/rpc/batchwire/*.go", "**/internal/rpc/framing/*.go", "**/internal/security/clientauth/*.go", "**/internal/security/certs/*.go", "**/internal/wire/*.go"]
+          deny:
+            - { pkg: github.com/driftproof/driftproof/internal/admission, desc: &node-only the public client links no code of the node }
+            - { pkg: github.com/driftproof/driftproof/internal/rpc/batchserver, desc: *node-only }
+            - { pkg: github.com/driftproof/driftproof/internal/rpc/connlimit, desc: *node-only }
+            - { pkg: github.com/driftproof/driftproof/internal/security/auth, desc: *node-only }
         no-server-code:
           files: ["!$test", "**/client/*.go", "**/internal/kvclient/*.go", "**/internal/kvclient/router/*.go", "**/internal/rpc/batchconn/*.go", "**/internal/rpc/framing/*.go", "**/internal/testing/checker/*.go",
             "**/internal/security/auth/*.go", "**/internal/security/clientauth/*.go", "**/internal/server/apijson/*.go", "**/internal/tools/bulk/*.go", "**/internal/tools/backup/*.go", "**/internal/testing/history/*.go", "**/internal/testing/workload/*.go"]

@@ -13,10 +13,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/driftproof/driftproof/client"
-	"github.com/driftproof/driftproof/internal/admission/membudget"
+	"github.com/driftproof/driftproof/internal/admission"
 	"github.com/driftproof/driftproof/internal/base/hlc"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
-	"github.com/driftproof/driftproof/internal/rpc/batchconn"
+	"github.com/driftproof/driftproof/internal/rpc/batchserver"
+	"github.com/driftproof/driftproof/internal/rpc/batchwire"
 	"github.com/driftproof/driftproof/internal/rpc/framing/framingtest"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -37,7 +38,7 @@ func startInstantNode(b *testing.B) string {
 	require.NoError(b, err)
 	var clock atomic.Uint64
 	clock.Store(uint64(hlc.FromTime(time.Now())))
-	framingtest.Serve(b, listener, batchconn.ServiceName, batchconn.NewHandler(func(requests []*wire.Request, respond func(*wire.Response)) {
+	framingtest.Serve(b, listener, batchwire.ServiceName, batchserver.NewHandler(func(requests []*wire.Request, respond func(*wire.Response)) {
 		for _, request := range requests {
 			response := &wire.Response{Id: request.Id, Timestamp: clock.Add(1)}
 			switch request.Operation {
@@ -48,7 +49,7 @@ func startInstantNode(b *testing.B) string {
 			}
 			respond(response)
 		}
-	}, membudget.New(membudget.MinCapacity), nil))
+	}, admission.NewAccount(admission.MinCapacity), nil))
 	return address
 }
 

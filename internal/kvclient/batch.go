@@ -11,7 +11,6 @@ import (
 	"github.com/driftproof/driftproof/internal/base/hlc"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/base/task"
-	"github.com/driftproof/driftproof/internal/kvclient/router"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -215,7 +214,6 @@ func (t *Tenant) WriteBatch(ctx context.Context, writes []Write) ([]WriteResult,
 			return nil, err
 		}
 	}
-	ctx = router.WithNewBatchID(ctx)
 	results := make([]WriteResult, len(writes))
 	chains := groupByKey(writes)
 	valueBytes := 0

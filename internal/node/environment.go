@@ -18,9 +18,9 @@ type environment struct {
 	fileSystem      vfs.FS
 	dialer          framing.Dialer
 	dialOptions     []grpc.DialOption
-	serverOptions   []grpc.ServerOption
 	getInjectedLoss func() float64
-	// wrapAccepted and setFaults are nil without fault injection.
+	// These are nil without fault injection.
+	serveUnary   grpc.UnaryServerInterceptor
 	wrapAccepted func(context.Context, framing.Socket) (framing.Socket, error)
 	setFaults    func(faults.Settings) error
 }
@@ -31,7 +31,7 @@ func newEnvironment(address string, injectsFaults bool) environment {
 	if injectsFaults {
 		injector := faults.NewInjector(e.clock)
 		e.fileSystem, e.setFaults = injector.WrapFS(e.fileSystem), injector.Apply
-		e.dialOptions, e.serverOptions = injector.DialOptions(address), injector.ServerOptions()
+		e.dialOptions, e.serveUnary = injector.DialOptions(address), injector.ServeUnary
 		e.getInjectedLoss = injector.GetLossShare
 		e.dialer, e.wrapAccepted = injector.NewDialer(address), injector.WrapAccepted
 	}

@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/driftproof/driftproof/internal/admission/membudget"
+	"github.com/driftproof/driftproof/internal/admission"
 )
 
 // garbagePercent lets the heap grow to five times its live size between collections. The soft
@@ -31,8 +31,8 @@ func getCacheShare(budget ByteSize) ByteSize { return budget / 8 }
 // getRequestShare returns the part of the budget for requests in progress. It always fits a few of the largest.
 func getRequestShare(budget ByteSize) ByteSize { return max(budget/8, 32<<20) }
 
-// getTransferShare returns the capacity of each membudget.Budget.
-func getTransferShare(budget ByteSize) int64 { return max(int64(budget/15), membudget.MinCapacity) }
+// getTransferShare returns the capacity of the node's admission.Account.
+func getTransferShare(budget ByteSize) int64 { return max(int64(budget/4), admission.MinCapacity) }
 
 // newFetchLimit returns an mvcc.Options.AdmitLargeValue that lets readers fetch capacity bytes at once.
 func newFetchLimit(capacity int64) func(byteCount int64) (release func()) {
@@ -40,7 +40,7 @@ func newFetchLimit(capacity int64) func(byteCount int64) (release func()) {
 	return func(byteCount int64) func() {
 		byteCount = min(byteCount, capacity)
 		_ = fetching.Acquire(context.Background(), byteCount) // It fails only with its context.
-		membudget.AwaitHeap(byteCount)
+		admission.AwaitHeap(byteCount)
 		return func() { fetching.Release(byteCount) }
 	}
 }

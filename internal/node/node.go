@@ -12,7 +12,7 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 
-	"github.com/driftproof/driftproof/internal/admission/membudget"
+	"github.com/driftproof/driftproof/internal/admission"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/base/pacing"
 	"github.com/driftproof/driftproof/internal/base/task"
@@ -46,8 +46,7 @@ type process struct {
 
 	descriptors descriptorPlan
 	connections *connlimit.Limiter
-	// A gRPC or HTTP call holds its memory while it waits for other nodes' streams, so a budget for both could deadlock.
-	callBudget, streamBudget *membudget.Budget
+	account     *admission.Account
 
 	pacer       *pacing.Pacer
 	batcher     *pacing.Batcher
@@ -93,12 +92,12 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer batcher.Close()
-	descriptors, transferBytes := planDescriptors(descriptorLimit, config.Memory), getTransferShare(config.Memory)
+	descriptors := planDescriptors(descriptorLimit, config.Memory)
 	p := &process{
 		environment: newEnvironment(endpoints.grpcAdvertised, config.FaultInjection),
 		config:      config, endpoints: endpoints, observer: observer, pacer: pacer, batcher: batcher,
 		credentials: insecure.NewCredentials(), descriptors: descriptors, connections: connlimit.New(descriptors.connectionLimits),
-		callBudget: membudget.New(transferBytes), streamBudget: membudget.New(transferBytes),
+		account: admission.NewAccount(getTransferShare(config.Memory)),
 	}
 	p.shutdown.closing = make(chan struct{})
 	return p.runNode(ctx, listeners)
@@ -114,7 +113,6 @@ func (p *process) runNode(ctx context.Context, listeners listeners) error {
 		GetClusterID: p.getClusterID,
 		LocalAddress: endpoints.grpcAdvertised,
 		Local:        p.submitRequests,
-		LocalBudget:  p.streamBudget,
 	})
 	defer pool.Close()
 	bootDirectory, err := bootmemory.CreateDirectory()
@@ -177,7 +175,7 @@ func (p *process) makeCoreConfig(pool *batchconn.Pool, bootDirectory string) cor
 		Engine: mvcc.Options{
 			MemoryBytes:     int64(getEngineShare(p.config.Memory)),
 			MaxOpenFiles:    p.descriptors.engineFileLimit,
-			AdmitLargeValue: newFetchLimit(getTransferShare(p.config.Memory) / 2),
+			AdmitLargeValue: newFetchLimit(getTransferShare(p.config.Memory) / 8),
 			Pace:            p.pacer.Pace,
 		},
 	}

@@ -14,7 +14,7 @@ import (
 	"github.com/driftproof/driftproof/internal/kvclient"
 	"github.com/driftproof/driftproof/internal/kvclient/router"
 	"github.com/driftproof/driftproof/internal/node/core"
-	"github.com/driftproof/driftproof/internal/rpc/batchconn"
+	"github.com/driftproof/driftproof/internal/rpc/batchserver"
 	"github.com/driftproof/driftproof/internal/rpc/connlimit"
 	"github.com/driftproof/driftproof/internal/rpc/framing"
 	"github.com/driftproof/driftproof/internal/security/auth"
@@ -44,13 +44,13 @@ func getHost(address string) string {
 	return host
 }
 
-// configureAccess completes api, and returns the first options of the gRPC server.
-func (p *process) configureAccess(api *server.Config, db *kvclient.DB, registry prometheus.Registerer) []grpc.ServerOption {
+// configureAccess completes api.
+func (p *process) configureAccess(api *server.Config, db *kvclient.DB, registry prometheus.Registerer) {
 	if p.certificates == nil {
 		if p.endpoints.httpListen.IP.IsLoopback() {
 			api.LoopbackHost = getHost(p.endpoints.httpAdvertised)
 		}
-		return nil
+		return
 	}
 	p.authenticator = auth.NewAuthenticator(auth.Config{
 		Send: p.node.Router().Do, ScanApplied: p.node.Router().ScanAppliedCatalog, CheckReady: p.node.CheckJoined, Logger: p.config.Logger,
@@ -70,7 +70,6 @@ func (p *process) configureAccess(api *server.Config, db *kvclient.DB, registry 
 	registry.MustRegister(
 		newTimeGauge("driftproof_certificate_expiry_timestamp_seconds", "When the node certificate in use or one of its issuers expires.", p.certificates.GetExpiry),
 		newTimeGauge("driftproof_tokens_refresh_timestamp_seconds", "When the node last knew its tokens to be current, or 0.", p.authenticator.GetRefreshTime))
-	return server.NewAuthOptions(p.authenticator)
 }
 
 // tokenPeers implements auth.Peers.
@@ -118,7 +117,7 @@ func (p *process) acceptClientStream(ctx context.Context) (framing.Handler, erro
 	if p.authenticator != nil {
 		submit = p.authenticator.GuardStream(ctx, principal, submit)
 	}
-	serveStream := batchconn.NewHandler(submit, p.streamBudget, principal.GetMemoryOwner())
+	serveStream := batchserver.NewHandler(submit, p.account, principal.GetMemoryOwner())
 	return func(stream *framing.Stream) error {
 		p.scheduleReads(stream)
 		// The stream answers pings during a stall, so only its end makes the client repeat the held requests on other nodes.
@@ -128,7 +127,7 @@ func (p *process) acceptClientStream(ctx context.Context) (framing.Handler, erro
 			}
 		}()
 		return serveStream(stream)
-	}, batchconn.CheckClusterID(ctx, p.getClusterID())
+	}, batchserver.CheckClusterID(ctx, p.getClusterID())
 }
 
 func (p *process) acceptPeerStream(ctx context.Context) (framing.Handler, error) {

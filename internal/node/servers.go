@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
@@ -15,7 +14,7 @@ import (
 	"github.com/driftproof/driftproof/internal/base/task"
 	"github.com/driftproof/driftproof/internal/cluster/catalog"
 	"github.com/driftproof/driftproof/internal/kvclient"
-	"github.com/driftproof/driftproof/internal/rpc/batchconn"
+	"github.com/driftproof/driftproof/internal/rpc/batchwire"
 	"github.com/driftproof/driftproof/internal/rpc/connlimit"
 	"github.com/driftproof/driftproof/internal/rpc/framing"
 	"github.com/driftproof/driftproof/internal/rpc/transport"
@@ -58,26 +57,28 @@ func (p *process) createServers() servers {
 	registerConnectionMetrics(registry, p.connections)
 	registry.MustRegister(prometheus.NewCounterFunc(
 		prometheus.CounterOpts{Name: "driftproof_memory_waits_total", Help: "Large requests and responses that had to wait for memory."},
-		func() float64 { return float64(p.callBudget.GetWaitCount() + p.streamBudget.GetWaitCount()) }))
+		func() float64 { return float64(p.account.GetWaitCount()) }))
+	registry.MustRegister(prometheus.NewGaugeFunc(
+		prometheus.GaugeOpts{Name: "driftproof_request_memory_bytes", Help: "Memory that is charged to requests and responses in progress."},
+		func() float64 { return float64(p.account.GetHeldBytes()) }))
 	api := server.Config{
-		GetDB:      func() (*kvclient.DB, error) { return db, p.node.CheckJoined() },
-		CheckReady: p.node.CheckUsable,
-		Closing:    p.shutdown.closing,
-		Budget:     p.callBudget,
-		Metrics:    registry,
-		SetFaults:  p.setFaults,
-		Logger:     p.config.Logger,
+		GetDB:        func() (*kvclient.DB, error) { return db, p.node.CheckJoined() },
+		CheckReady:   p.node.CheckUsable,
+		Closing:      p.shutdown.closing,
+		Account:      p.account,
+		Metrics:      registry,
+		SetFaults:    p.setFaults,
+		InjectFaults: p.serveUnary,
+		Logger:       p.config.Logger,
 	}
-	authOptions := p.configureAccess(&api, db, registry)
+	p.configureAccess(&api, db, registry)
 	api.CheckReady = p.shutdown.wrapProbe(api.CheckReady)
 	streamServer := framing.NewServer(map[string]framing.Service{
-		batchconn.ServiceName: p.acceptClientStream, transport.ServiceName: p.acceptPeerStream,
+		batchwire.ServiceName: p.acceptClientStream, transport.ServiceName: p.acceptPeerStream,
 	}, p.wrapAccepted)
-	grpcServer := grpc.NewServer(slices.Concat(authOptions, server.NewConnectionOptions(), transport.ServerOptions(), p.serverOptions,
-		[]grpc.ServerOption{streamServer.ShareListener(server.WrapServerCredentials(p.credentials))})...)
+	grpcServer := server.NewGRPCServer(api, append(transport.ServerOptions(), streamServer.ShareListener(server.WrapServerCredentials(p.credentials)))...)
 	p.peerService.Register(grpcServer)
 	wire.RegisterMembershipServer(grpcServer, membershipServer{member: p.node.Member()})
-	server.RegisterGRPC(grpcServer, api)
 	return servers{stream: streamServer, grpc: grpcServer, http: server.NewHTTPServer(api)}
 }
 

@@ -19,7 +19,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "github.com/driftproof/driftproof/api/driftproof/v1"
-	"github.com/driftproof/driftproof/internal/admission/membudget"
+	"github.com/driftproof/driftproof/internal/admission"
+	"github.com/driftproof/driftproof/internal/admission/admissiontest"
 	"github.com/driftproof/driftproof/internal/security/auth"
 )
 
@@ -31,32 +32,32 @@ func TestCallIsRefusedBeforeItsRequestArrives(t *testing.T) {
 	} {
 		config := newUninitializedConfig()
 		config.Authenticator = authenticator
-		require.True(t, config.Budget.TryAcquireSmall(budgetBytes))
+		admissiontest.FillShare(t, config.Account.Small, admission.Owner{})
 		stream, err := serveGRPC(t, config).NewStream(ctx, &grpc.StreamDesc{}, pb.Driftproof_Get_FullMethodName)
 		require.NoError(t, err)
 		require.Equal(t, expected, status.Code(stream.RecvMsg(&pb.GetResponse{})))
 	}
 }
 
-func TestCallsWithoutATokenHaveTheirOwnBudget(t *testing.T) {
+func TestCallsWithoutATokenLeaveMemoryToOthers(t *testing.T) {
 	const capacity = 1 << 20
 	config := newUninitializedConfig()
-	config.Authenticator, config.Budget = auth.NewAuthenticator(auth.Config{}), membudget.New(capacity)
+	config.Authenticator, config.Account = auth.NewAuthenticator(auth.Config{}), admission.NewAccount(2*capacity)
 	health := healthpb.NewHealthClient(serveGRPC(t, config))
 	var lastError error
-	for range capacity / callOverheadBytes {
+	for range capacity / admission.GoroutineBytes {
 		stream, err := health.Watch(t.Context(), &healthpb.HealthCheckRequest{})
 		require.NoError(t, err)
 		_, lastError = stream.Recv()
 	}
 	require.Equal(t, codes.ResourceExhausted, status.Code(lastError))
-	require.True(t, config.Budget.TryAcquireSmall(capacity))
+	admissiontest.FillShare(t, config.Account.Small, admission.Owner{})
 }
 
-func TestIdleWatchesOfAllConnectionsLeaveTheBudgetOfCalls(t *testing.T) {
+func TestIdleWatchesOfAllConnectionsLeaveMemoryToCalls(t *testing.T) {
 	const memoryBytes, memoryPerConnection = 64 << 20, 256 << 10
 	config := newUninitializedConfig()
-	config.Budget = membudget.New(memoryBytes / 15)
+	config.Account = admission.NewAccount(admission.MinCapacity)
 	health := healthpb.NewHealthClient(serveGRPC(t, config))
 	for range memoryBytes / memoryPerConnection {
 		stream, err := health.Watch(t.Context(), &healthpb.HealthCheckRequest{})
@@ -64,13 +65,13 @@ func TestIdleWatchesOfAllConnectionsLeaveTheBudgetOfCalls(t *testing.T) {
 		_, err = stream.Recv()
 		require.NoError(t, err)
 	}
-	require.True(t, config.Budget.TryAcquireSmall(config.Budget.GetCapacity()))
+	admissiontest.FillShare(t, config.Account.Small, admission.Owner{})
 }
 
 func TestReflectionRefusesALargeMessage(t *testing.T) {
 	stream, err := reflectionpb.NewServerReflectionClient(serveGRPC(t, newUninitializedConfig())).ServerReflectionInfo(t.Context())
 	require.NoError(t, err)
-	_ = stream.Send(&reflectionpb.ServerReflectionRequest{Host: strings.Repeat("h", membudget.SmallBytes)}) // Recv returns its error.
+	_ = stream.Send(&reflectionpb.ServerReflectionRequest{Host: strings.Repeat("h", admission.SmallBytes)}) // Recv returns its error.
 	_, err = stream.Recv()
 	require.ErrorContains(t, err, "the limit is 65536")
 }
@@ -104,35 +105,32 @@ func TestHeaderLinesAreLimitedForEachRequest(t *testing.T) {
 	require.False(t, isAccepted(2000))
 }
 
-func TestWaitingLargePutsOfOneTenantLeaveSmallBytesToOthers(t *testing.T) {
-	const capacity = membudget.MinCapacity
+func TestWaitingLargePutsLeaveMemoryToOtherCalls(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	config := newLargeValueConfig()
-	config.Budget = membudget.New(capacity)
-	api := pb.NewDriftproofClient(serveGRPC(t, config))
-	putValue := func(tenant string, byteCount int) error {
-		_, err := api.Put(ctx, &pb.PutRequest{Tenant: tenant, Key: []byte("k"), Value: make([]byte, byteCount)})
+	config.Account = admission.NewAccount(admission.MinCapacity)
+	first := serveGRPC(t, config)
+	putValue := func(connection *grpc.ClientConn, tenant string, byteCount int) error {
+		_, err := pb.NewDriftproofClient(connection).Put(ctx, &pb.PutRequest{Tenant: tenant, Key: []byte("k"), Value: make([]byte, byteCount)})
 		return err
 	}
-	grant, err := config.Budget.AdmitRequest(ctx, "a", capacity/5, time.Minute) // It takes the tenant's whole share.
-	require.NoError(t, err)
-	require.True(t, config.Budget.TryAcquireSmall(capacity*7/8))
-	results := make(chan error, (capacity/32+membudget.SmallBytes-1)/membudget.SmallBytes)
+	release := admissiontest.FillShare(t, config.Account.Calls, admission.Owner{TenantName: "a"})
+	results := make(chan error, 200)
 	for range cap(results) {
-		go func() { results <- putValue("a", 100_000) }()
+		go func() { results <- putValue(first, "a", 100_000) }()
 	}
-	require.Eventually(t, func() bool { return config.Budget.IsTenantQueueFull("a") }, time.Minute, time.Millisecond)
-
-	require.Equal(t, codes.ResourceExhausted, status.Code(putValue("a", 100_000)))
-	require.Zero(t, config.Budget.GetWaitCount(), "the next put must be refused without a wait")
-	require.NoError(t, putValue("t", 100))
-	require.NoError(t, putValue("t", 100_000))
-
-	config.Budget.ReleaseSmall(capacity / 8)
-	require.False(t, config.Budget.IsTenantQueueFull("a"))
-	grant.Release()
-	for range cap(results) {
+	require.Eventually(t, func() bool { return len(results)+int(config.Account.GetWaitCount()) == cap(results) }, time.Minute, time.Millisecond)
+	refusedCount := len(results)
+	require.Positive(t, refusedCount, "the windows of the waiting calls are unbounded")
+	for range refusedCount {
+		require.Equal(t, codes.ResourceExhausted, status.Code(<-results))
+	}
+	require.NoError(t, putValue(first, "a", 100))
+	require.NoError(t, putValue(first, "t", 100))
+	require.NoError(t, putValue(first, "t", 100_000))
+	release()
+	for range cap(results) - refusedCount {
 		require.NoError(t, <-results)
 	}
 }

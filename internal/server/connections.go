@@ -54,26 +54,23 @@ func BeginCall(ctx context.Context, access auth.Access, principal *auth.Principa
 	return connection, nil
 }
 
-// NewConnectionOptions returns the options that apply BeginCall to every service of a gRPC server. They must follow NewAuthOptions.
-func NewConnectionOptions() []grpc.ServerOption {
-	return []grpc.ServerOption{
-		grpc.ChainUnaryInterceptor(func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
-			connection, err := BeginCall(ctx, findMethodAccess(info.FullMethod), auth.GetPrincipal(ctx))
-			if err != nil {
-				return nil, err
-			}
-			defer connection.EndRequest()
-			return handle(ctx, request)
-		}),
-		grpc.ChainStreamInterceptor(func(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
-			connection, err := BeginCall(stream.Context(), findMethodAccess(info.FullMethod), auth.GetPrincipal(stream.Context()))
-			if err != nil {
-				return err
-			}
-			defer connection.EndRequest()
-			return handle(service, stream)
-		}),
+// countUnaryCall applies BeginCall, after the authorization.
+func countUnaryCall(ctx context.Context, request any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+	connection, err := BeginCall(ctx, findMethodAccess(info.FullMethod), auth.GetPrincipal(ctx))
+	if err != nil {
+		return nil, err
 	}
+	defer connection.EndRequest()
+	return handle(ctx, request)
+}
+
+func countStreamCall(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
+	connection, err := BeginCall(stream.Context(), findMethodAccess(info.FullMethod), auth.GetPrincipal(stream.Context()))
+	if err != nil {
+		return err
+	}
+	defer connection.EndRequest()
+	return handle(service, stream)
 }
 
 // WrapServerCredentials counts a connection as a peer's as soon as its handshake has proved a node certificate.

@@ -18,30 +18,55 @@ import (
 // maxResponseMargin is the most by which an operation ends before its client's deadline.
 const maxResponseMargin = 100 * time.Millisecond
 
-// RegisterGRPC adds the public API, the health service and reflection to server, which must use wire.Codec.
-func RegisterGRPC(server *grpc.Server, config Config) {
-	admitted := admittingServer{server, newCallAdmission(&config)}
+// NewGRPCServer returns a server with the public API, the health service and reflection. options must select wire.Codec, and have
+// no unary interceptor, which admitUnary would bypass. It authorizes the services that are added later too. A handler finds its caller with auth.GetPrincipal.
+func NewGRPCServer(config Config, options ...grpc.ServerOption) *grpc.Server {
+	unary, streams := []grpc.UnaryServerInterceptor{countUnaryCall}, []grpc.StreamServerInterceptor{countStreamCall}
+	if config.Authenticator != nil {
+		guard := grpcGuard{config.Authenticator}
+		unary, streams = slices.Insert(unary, 0, guard.serveUnary), slices.Insert(streams, 0, guard.serveStream)
+		options = append(options, grpc.InTapHandle(checkMethod))
+	}
+	if config.InjectFaults != nil {
+		unary = append(unary, config.InjectFaults)
+	}
+	interceptor := chainInterceptors(unary)
+	server := grpc.NewServer(append(options, grpc.UnaryInterceptor(interceptor), grpc.ChainStreamInterceptor(streams...))...)
+	admitted := admittingServer{server, &config, interceptor}
 	pb.RegisterDriftproofServer(admitted, &grpcService{config: &config})
 	healthpb.RegisterHealthServer(admitted, &healthService{checkReady: config.CheckReady, closing: config.Closing})
 	reflection.Register(admitted)
+	return server
 }
 
 // admittingServer applies admission to every method that is registered through it.
 type admittingServer struct {
 	*grpc.Server
-	admission *callAdmission
+	config      *Config
+	interceptor grpc.UnaryServerInterceptor
 }
 
 func (s admittingServer) RegisterService(original *grpc.ServiceDesc, service any) {
 	description := *original
-	description.Methods, description.Streams = slices.Clone(description.Methods), slices.Clone(description.Streams)
-	for index, method := range description.Methods {
-		description.Methods[index].Handler = s.admission.admitBeforeDecoding(method.Handler)
-	}
+	description.Methods, description.Streams = nil, slices.Clone(description.Streams)
 	for index, stream := range description.Streams {
-		description.Streams[index].Handler = s.admission.admitStream(stream)
+		description.Streams[index].Handler = admitStream(s.config, stream)
+	}
+	for _, method := range original.Methods {
+		description.Streams = append(description.Streams, grpc.StreamDesc{StreamName: method.MethodName, Handler: admitUnary(s.config, method.Handler, s.interceptor)})
 	}
 	s.Server.RegisterService(&description, service)
+}
+
+// chainInterceptors takes at least one. The first is the outermost.
+func chainInterceptors(interceptors []grpc.UnaryServerInterceptor) grpc.UnaryServerInterceptor {
+	if len(interceptors) == 1 {
+		return interceptors[0]
+	}
+	inner := chainInterceptors(interceptors[1:])
+	return func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+		return interceptors[0](ctx, request, info, func(ctx context.Context, request any) (any, error) { return inner(ctx, request, info, handle) })
+	}
 }
 
 // getCallTimeout ends shortly before the client's deadline, so that the client learns the cause, and whether a write may have been applied.

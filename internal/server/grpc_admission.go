@@ -4,81 +4,140 @@ import (
 	"context"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/peer"
 
-	"github.com/driftproof/driftproof/internal/admission/membudget"
+	"github.com/driftproof/driftproof/internal/admission"
+	"github.com/driftproof/driftproof/internal/kvclient"
+	"github.com/driftproof/driftproof/internal/rpc/connlimit"
 	"github.com/driftproof/driftproof/internal/security/auth"
+	"github.com/driftproof/driftproof/internal/wire"
 )
 
-const (
-	// headerOverheadBytes is the memory of a header beside its name and value.
-	headerOverheadBytes = 128
-	// unreadCallBytes is the cost of a call whose flow-control window can fill without being read.
-	unreadCallBytes = callOverheadBytes + membudget.SmallBytes
-)
+// headerOverheadBytes is the memory of a header beside its name and value.
+const headerOverheadBytes = 128
 
-// callAdmission counts each gRPC call from before its first read until its handler returns.
-type callAdmission struct {
-	config *Config
-	// Calls without a known token have their own budgets, so that they displace no others: publicBudget
-	// for methods that need none, and lookupBudget while the node looks for the token in the catalog.
-	publicBudget, lookupBudget *membudget.Budget
-	// streamBudget is for the other callers' health watches and reflection streams, which never have to end.
-	streamBudget *membudget.Budget
-	// publicBacklog has the responses to the calls in publicBudget, and backlog the others.
-	backlog, publicBacklog *responseBacklog
-}
-
-func newCallAdmission(config *Config) *callAdmission {
-	capacity := config.Budget.GetCapacity()
-	return &callAdmission{
-		config: config, publicBudget: membudget.New(capacity), lookupBudget: membudget.New(capacity), streamBudget: membudget.New(capacity),
-		backlog: newResponseBacklog(capacity), publicBacklog: newResponseBacklog(capacity),
-	}
-}
-
-// admitCall reserves the call's headers and callOverheadBytes, in knownBudget if its caller is known.
-// Unless it fails, the caller takes further memory from budget, and calls release.
-func (a *callAdmission) admitCall(ctx context.Context, knownBudget *membudget.Budget) (budget *membudget.Budget, release func(), err error) {
-	if a.config.Authenticator != nil && !a.hasKnownCaller(ctx) {
-		if method, _ := grpc.Method(ctx); findMethodAccess(method) == auth.AccessPublic {
-			release, err = reserveCall(ctx, a.publicBudget, callOverheadBytes)
-			return a.publicBudget, release, err
-		}
-		releaseLookup, err := reserveCall(ctx, a.lookupBudget, unreadCallBytes)
+// admitUnary serves a unary method as a stream of one message each way, which is the same on the wire. A unary handler
+// would return before gRPC has sent its response, and nothing would then show that its call was canceled.
+func admitUnary(config *Config, handler grpc.MethodHandler, interceptor grpc.UnaryServerInterceptor) grpc.StreamHandler {
+	return func(service any, stream grpc.ServerStream) error {
+		ctx := stream.Context()
+		memory, err := admitCall(ctx, config, admission.Requests)
 		if err != nil {
-			return nil, nil, err
+			return err
 		}
-		defer releaseLookup()
-		if err := a.authenticateCaller(ctx); err != nil {
-			return nil, nil, err
+		defer memory.release()
+		response, err := handler(service, kvclient.WithReservation(ctx, memory), func(request any) error {
+			return receiveRequest(ctx, config, memory, request, nil)
+		}, interceptor)
+		if err != nil {
+			return err
 		}
+		return sendResponse(stream, memory, response)
 	}
-	release, err = reserveCall(ctx, knownBudget, callOverheadBytes)
-	return knownBudget, release, err
 }
 
-// hasKnownCaller is authenticateCaller without the wait for the catalog.
-func (a *callAdmission) hasKnownCaller(ctx context.Context) bool {
-	ctx, cancel := context.WithCancel(ctx)
+// emptyPooledData has a capacity for which gRPC returns a buffer to its pool.
+var emptyPooledData = make([]byte, 0, admission.SmallBytes)
+
+// closingPool is closed when gRPC frees its one buffer.
+type closingPool struct {
+	mem.NopBufferPool
+	freed chan struct{}
+}
+
+func (p closingPool) Put(*[]byte) { close(p.freed) }
+
+// sendResponse returns once gRPC has sent response, or has dropped it with its call.
+func sendResponse(stream grpc.ServerStream, memory *callMemory, response any) error {
+	buffers, err := wire.Codec{}.Marshal(response)
+	if err != nil {
+		return err
+	}
+	memory.releaseExcess(int64(buffers.Len()))
+	pool := closingPool{freed: make(chan struct{})}
+	defer memory.watchDownload()()
+	if err := stream.SendMsg(append(buffers, mem.NewBuffer(&emptyPooledData, pool))); err != nil {
+		return err
+	}
+	select {
+	case <-pool.freed:
+		return nil
+	case <-stream.Context().Done():
+		return stream.Context().Err()
+	}
+}
+
+// admitStream is admitUnary for a streaming method, whose messages are small.
+func admitStream(config *Config, description grpc.StreamDesc) grpc.StreamHandler {
+	return func(service any, stream grpc.ServerStream) error {
+		memory, err := admitCall(stream.Context(), config, admission.OpenStreams)
+		if err != nil {
+			return err
+		}
+		defer memory.release()
+		if err := memory.reserveBase(memory.baseBytes + windowBytes); err != nil {
+			return convertToGRPCError(err)
+		}
+		return description.Handler(service, admittedStream{stream, config, memory, &description})
+	}
+}
+
+type admittedStream struct {
+	grpc.ServerStream
+	config      *Config
+	memory      *callMemory
+	description *grpc.StreamDesc
+}
+
+func (s admittedStream) RecvMsg(request any) error {
+	err := receiveRequest(s.Context(), s.config, s.memory, request, s.description)
+	if s.memory.smallBytes = 0; err != nil || s.description.ClientStreams {
+		return err
+	}
+	if err := getMessageReader(s.Context()).ReadMessageHeader(make([]byte, 1)); err == nil {
+		return convertToGRPCError(wire.InvalidArgumentf("the call has a second request, expected one"))
+	}
+	return s.memory.reserveBase(s.memory.baseBytes - windowBytes) // The client can send no more.
+}
+
+// admitCall reserves a call's goroutine and headers, in class if its caller is known. Unless it fails, the caller releases the result.
+func admitCall(ctx context.Context, config *Config, class admission.Class) (*callMemory, error) {
+	if config.Authenticator == nil {
+		return reserveCall(ctx, config, nil, class, 0)
+	}
+	canceled, cancel := context.WithCancel(ctx)
 	cancel()
-	return a.authenticateCaller(ctx) == nil
+	if principal, err := AuthorizeStream(canceled, config.Authenticator, auth.AccessAuthenticated); err == nil { // It has not asked the catalog.
+		return reserveCall(ctx, config, principal, class, 0)
+	}
+	if method, _ := grpc.Method(ctx); findMethodAccess(method) == auth.AccessPublic {
+		return reserveCall(ctx, config, nil, admission.Public, 0)
+	}
+	lookup, err := reserveCall(ctx, config, nil, admission.TokenLookups, windowBytes)
+	if err != nil {
+		return nil, err
+	}
+	defer lookup.release()
+	principal, err := AuthorizeStream(ctx, config.Authenticator, auth.AccessAuthenticated)
+	if err != nil {
+		return nil, err
+	}
+	return reserveCall(ctx, config, principal, class, 0)
 }
 
-func (a *callAdmission) authenticateCaller(ctx context.Context) error {
-	_, err := grpcGuard{a.config.Authenticator}.authorize(ctx, auth.AccessAuthenticated, nil)
-	return err
-}
-
-func reserveCall(ctx context.Context, budget *membudget.Budget, byteCount int64) (release func(), err error) {
+func reserveCall(ctx context.Context, config *Config, principal *auth.Principal, class admission.Class, byteCount int64) (*callMemory, error) {
 	headers, _ := metadata.FromIncomingContext(ctx)
 	for name, values := range headers {
 		for _, value := range values {
 			byteCount += int64(headerOverheadBytes + len(name) + len(value))
 		}
 	}
-	if !budget.TryAcquireSmall(byteCount) {
-		return nil, convertToGRPCError(budget.DescribeShortage(byteCount))
+	caller, _ := peer.FromContext(ctx)
+	memory := newCallMemory(config.Account, connlimit.FindConnection(caller.LocalAddr), principal, "", class)
+	if err := memory.reserveBase(admission.GoroutineBytes + byteCount); err != nil {
+		return nil, convertToGRPCError(err)
 	}
-	return func() { budget.ReleaseSmall(byteCount) }, nil
+	return memory, nil
 }

@@ -61,15 +61,6 @@ func findMethodAccess(method string) auth.Access {
 	return methodAccess[path.Dir(method)]
 }
 
-// NewAuthOptions returns the options that authenticate and authorize every service of a gRPC server.
-// They must precede any other interceptor. A handler finds its caller with auth.GetPrincipal.
-func NewAuthOptions(authenticator *auth.Authenticator) []grpc.ServerOption {
-	guard := grpcGuard{authenticator}
-	return []grpc.ServerOption{
-		grpc.InTapHandle(checkMethod), grpc.ChainUnaryInterceptor(guard.serveUnary), grpc.ChainStreamInterceptor(guard.serveStream),
-	}
-}
-
 // checkMethod runs before any message is decoded, which an interceptor does not. It must not block.
 func checkMethod(ctx context.Context, info *tap.Info) (context.Context, error) {
 	if findMethodAccess(info.FullMethodName) == auth.AccessNode && !certs.IsNode(getTLSState(ctx)) {

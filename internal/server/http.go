@@ -18,9 +18,11 @@ import (
 	jsonv1 "github.com/go-json-experiment/json/v1"
 	"golang.org/x/time/rate"
 
+	"github.com/driftproof/driftproof/internal/admission"
 	"github.com/driftproof/driftproof/internal/base/hlc"
 	"github.com/driftproof/driftproof/internal/kvclient"
 	"github.com/driftproof/driftproof/internal/rpc/connlimit"
+	"github.com/driftproof/driftproof/internal/security/auth"
 	"github.com/driftproof/driftproof/internal/security/clientauth"
 	"github.com/driftproof/driftproof/internal/server/apijson"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -121,7 +123,7 @@ func (h *httpHandler) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 		return
 	default:
 		// The results stay in memory until the client has read them.
-		memory := &reservation{budget: h.config.Budget, connection: connection, tenant: variables.tenant}
+		memory := newCallMemory(h.config.Account, connection, auth.GetPrincipal(request.Context()), variables.tenant, admission.Requests)
 		defer memory.release()
 		if result, err = h.serveRoute(request, route, variables, memory); err != nil {
 			result = convertToHTTPError(err)
@@ -129,7 +131,7 @@ func (h *httpHandler) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 		}
 		if memory.largeBytes > 0 {
 			result.isStreamed = result.document != nil && memory.usedBytes > maxBufferedBytes && !memory.hasLargeRequest
-			defer memory.watchDownload(memory.usedBytes, connection.Abort)()
+			defer memory.watchDownload()()
 		}
 	}
 	select {
@@ -144,7 +146,7 @@ func (h *httpHandler) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 	writeResponse(writer, result)
 }
 
-func (h *httpHandler) serveRoute(request *http.Request, route *route, variables pathVariables, memory *reservation) (response, error) {
+func (h *httpHandler) serveRoute(request *http.Request, route *route, variables pathVariables, memory *callMemory) (response, error) {
 	in := parseInput(request, route, variables)
 	timeout, after := in.getTimeout(), in.getAfter()
 	if in.err != nil {
@@ -161,7 +163,7 @@ func (h *httpHandler) serveRoute(request *http.Request, route *route, variables 
 	if in.err != nil {
 		return response{}, in.err
 	}
-	if err := memory.Reserve(callOverheadBytes); err != nil {
+	if err := memory.reserveBase(admission.GoroutineBytes); err != nil {
 		return response{}, err
 	}
 	return runSession(kvclient.WithReservation(request.Context(), memory), h.config, timeout, after,

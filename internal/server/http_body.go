@@ -8,7 +8,7 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/admission/membudget"
+	"github.com/driftproof/driftproof/internal/admission"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -18,27 +18,40 @@ const (
 )
 
 // receiveBody refuses a body whose declared length is above the route's limit. For a large one, it first waits up to timeout for memory.
-func receiveBody(request *http.Request, route *route, timeout time.Duration, memory *reservation) (body []byte, err error) {
+func receiveBody(request *http.Request, route *route, timeout time.Duration, memory *callMemory) (body []byte, err error) {
 	length := request.ContentLength
 	if length > route.maxBodyBytes {
-		return nil, refuseLongBody(route, "", length)
+		return nil, refuseLongBody(route, "", length, route.maxBodyBytes)
 	}
 	var reader io.Reader = request.Body
 	if length < 0 {
-		if body, err = io.ReadAll(io.LimitReader(reader, membudget.SmallBytes+1)); err != nil {
+		if body, err = io.ReadAll(io.LimitReader(reader, admission.SmallBytes+1)); err != nil {
 			return nil, refuseIncompleteBody(err)
 		}
 		reader, length = io.MultiReader(bytes.NewReader(body), reader), int64(len(body))
-		if length > membudget.SmallBytes {
-			length = route.maxBodyBytes
+		if length > admission.SmallBytes {
+			length = min(route.maxBodyBytes, memory.account.GetMaxCallBytes())
 		}
 	}
-	if length <= membudget.SmallBytes {
-		return readBody(reader, request.ContentLength, route)
+	if length > admission.SmallBytes {
+		if err := memory.acquireRequest(request.Context(), length, timeout); err != nil {
+			return nil, err
+		}
+		defer memory.watchUpload()()
 	}
-	return memory.receiveLargeRequest(request.Context(), length, timeout, memory.connection.Abort, func() ([]byte, error) {
-		return readBody(reader, request.ContentLength, route)
-	})
+	if request.ContentLength >= 0 {
+		body = make([]byte, length)
+		_, err = io.ReadFull(reader, body)
+	} else {
+		body, err = io.ReadAll(io.LimitReader(reader, length+1))
+	}
+	if err != nil {
+		return nil, refuseIncompleteBody(err)
+	}
+	if limit := min(length, route.maxBodyBytes); int64(len(body)) > limit {
+		return nil, refuseLongBody(route, "at least ", int64(len(body)), limit)
+	}
+	return body, nil
 }
 
 // refuseIncompleteBody distinguishes a transfer that timed out or failed from a body that is shorter than declared, or badly chunked.
@@ -53,32 +66,15 @@ func describeFailedTransfer(err error) error {
 	return wire.Errorf(wire.Code_CODE_UNAVAILABLE, "the transfer of the request did not complete: %v", err)
 }
 
-func refuseLongBody(route *route, qualifier string, length int64) error {
+func refuseLongBody(route *route, qualifier string, length, limit int64) error {
 	if route.maxBodyBytes == 0 {
 		return wire.InvalidArgumentf("%s %s takes no body, got %s%d bytes", route.method, route.pattern, qualifier, length)
 	}
-	return wire.Errorf(wire.Code_CODE_TOO_LARGE, "the body has %s%d bytes; the limit is %d", qualifier, length, route.maxBodyBytes)
-}
-
-// readBody reads a body that receiveBody has admitted. declaredLength is negative if it is unknown.
-func readBody(reader io.Reader, declaredLength int64, route *route) (body []byte, err error) {
-	if declaredLength >= 0 {
-		body = make([]byte, declaredLength)
-		_, err = io.ReadFull(reader, body)
-	} else {
-		body, err = io.ReadAll(io.LimitReader(reader, route.maxBodyBytes+1))
-	}
-	if err != nil {
-		return nil, refuseIncompleteBody(err)
-	}
-	if length := int64(len(body)); length > route.maxBodyBytes {
-		return nil, refuseLongBody(route, "at least ", length)
-	}
-	return body, nil
+	return wire.Errorf(wire.Code_CODE_TOO_LARGE, "the body has %s%d bytes; the limit is %d", qualifier, length, limit)
 }
 
 func hasLargeBody(request *http.Request) bool {
-	return request.ContentLength < 0 || request.ContentLength > membudget.SmallBytes
+	return request.ContentLength < 0 || request.ContentLength > admission.SmallBytes
 }
 
 // writeThenDiscardBody answers at once, then consumes the body within limits. Many clients send the

@@ -12,11 +12,10 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials/insecure"
 
 	pb "github.com/driftproof/driftproof/api/driftproof/v1"
-	"github.com/driftproof/driftproof/internal/admission/membudget"
+	"github.com/driftproof/driftproof/internal/admission"
+	"github.com/driftproof/driftproof/internal/admission/admissiontest"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -55,19 +54,20 @@ func TestLargeListsNeedMemoryAndTheStatusDoesNot(t *testing.T) {
 			config := newCallerConfig(&largeCatalogCaller{})
 			handler := NewHTTPHandler(config)
 			require.Equal(t, 200, serveRequest(handler, "GET", target, "").Code, target)
-			require.True(t, config.Budget.TryAcquire(budgetBytes), "a finished list holds no memory")
+			require.Zero(t, config.Account.GetHeldBytes(), "a finished list holds no memory")
+			admissiontest.FillQueue(t, config.Account.Calls)
 			require.Equal(t, 429, serveRequest(handler, "GET", target, "").Code, target)
 			require.Equal(t, 200, serveRequest(handler, "GET", "/v1/status", "").Code)
 		})
 	}
 }
 
-func TestConcurrentTenantListsAboveTheBudgetComplete(t *testing.T) {
+func TestConcurrentTenantListsAboveTheCapacityComplete(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const listCount = 20
 		caller := &largeCatalogCaller{}
 		config := newCallerConfig(caller)
-		config.Budget = membudget.New(membudget.MinCapacity)
+		config.Account = admission.NewAccount(admission.MinCapacity)
 		handler := NewHTTPHandler(config)
 		for range 2 {
 			caller.tenantPageCount.Store(0)
@@ -80,43 +80,24 @@ func TestConcurrentTenantListsAboveTheBudgetComplete(t *testing.T) {
 			}
 			lists.Wait()
 		}
-		require.Positive(t, config.Budget.GetWaitCount())
+		require.Positive(t, config.Account.GetWaitCount())
 		require.LessOrEqual(t, caller.tenantPageCount.Load(), int64(listCount*(listPageCount+1)), "with a known length, a list repeats only its first page")
 	})
 }
 
 func TestUnsentGRPCListHoldsOnlyItsEncodedSize(t *testing.T) {
-	memory := &reservation{budget: membudget.New(budgetBytes)}
-	require.NoError(t, memory.Reserve(budgetBytes))
-	list := &wire.ControlResponse{ResumeName: strings.Repeat("t", 2*membudget.SmallBytes)}
-	buffers, err := encodeLargeResponse(list, list.SizeVT(), memory)
-	require.NoError(t, err)
-	require.True(t, memory.budget.TryAcquire(budgetBytes-int64(list.SizeVT())))
-	require.False(t, memory.budget.TryAcquire(1))
-	buffers.Free()
-	require.True(t, memory.budget.TryAcquire(int64(list.SizeVT())))
-	require.False(t, memory.budget.TryAcquire(1))
-}
-
-func TestUnsentGRPCListsLimitOnlyTheirConnection(t *testing.T) {
 	config := newCallerConfig(&largeCatalogCaller{})
-	config.Budget = membudget.New(4 << 20)
+	config.Account = admission.NewAccount(admission.MinCapacity)
 	other := serveGRPC(t, config)
-	slow, err := grpc.NewClient(other.Target(), grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithStaticStreamWindowSize(64<<10))
-	require.NoError(t, err)
-	defer slow.Close()
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	for range 24 {
-		stream, err := slow.NewStream(ctx, &grpc.StreamDesc{}, pb.Driftproof_ListTenants_FullMethodName)
-		require.NoError(t, err)
-		_ = stream.SendMsg(&pb.ListTenantsRequest{}) // It fails if the call is already refused.
-		_, _ = stream.Header()                       // It returns once the response is queued or refused.
+	const unsentCount = 8
+	slow := dialSlowConnection(t, other.Target())
+	for range unsentCount {
+		startUnreadCall(t.Context(), t, slow, pb.Driftproof_ListTenants_FullMethodName, &pb.ListTenantsRequest{})
 	}
-	_, err = pb.NewDriftproofClient(slow).ListTenants(ctx, &pb.ListTenantsRequest{})
-	require.ErrorContains(t, err, "overloaded: the connection has")
-	listed, err := pb.NewDriftproofClient(other).ListTenants(ctx, &pb.ListTenantsRequest{})
+	heldBytes := config.Account.GetHeldBytes()
+	listed, err := pb.NewDriftproofClient(other).ListTenants(t.Context(), &pb.ListTenantsRequest{})
 	require.NoError(t, err)
 	require.Len(t, listed.Tenants, listPageCount*listPageLength)
-	require.Zero(t, config.Budget.GetWaitCount())
+	require.InDelta(t, listed.SizeVT(), heldBytes/unsentCount, 16<<10)
+	require.Zero(t, config.Account.GetWaitCount())
 }

@@ -11,8 +11,9 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/grpc"
 
-	"github.com/driftproof/driftproof/internal/admission/membudget"
+	"github.com/driftproof/driftproof/internal/admission"
 	"github.com/driftproof/driftproof/internal/base/hlc"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/kvclient"
@@ -32,13 +33,15 @@ type Config struct {
 	CheckReady func() error
 	// Closing is closed shortly before the servers stop. HTTP responses then close their connections, and streams end. It may be nil.
 	Closing <-chan struct{}
-	// Budget is required. The HTTP and gRPC servers of a node share one.
-	Budget *membudget.Budget
+	// Account is required. A node has one.
+	Account *admission.Account
 	// Metrics is served at /metrics.
 	Metrics prometheus.Gatherer
 	// SetFaults is nil without fault injection. /debug/faults and /debug/pprof then do not exist.
 	SetFaults func(faults.Settings) error
-	// Authenticator is nil on an unsecured node. A gRPC server needs NewAuthOptions too.
+	// InjectFaults, unless it is nil, applies the network faults to unary gRPC calls.
+	InjectFaults grpc.UnaryServerInterceptor
+	// Authenticator is nil on an unsecured node.
 	Authenticator *auth.Authenticator
 	// LoopbackHost, unless it is empty, is the only DNS name beside localhost that a Host header may have.
 	LoopbackHost string
@@ -46,7 +49,7 @@ type Config struct {
 	Logger *slog.Logger
 }
 
-// runSession calls operation with a deadline, in a new session that has seen after. It repeats a read whose result did not fit the budget.
+// runSession calls operation with a deadline, in a new session that has seen after. It repeats a read whose result found no memory.
 func runSession[T any](ctx context.Context, config *Config, timeout time.Duration, after hlc.Timestamp,
 	operation func(context.Context, *kvclient.Session) (T, error),
 ) (result T, err error) {
@@ -54,7 +57,7 @@ func runSession[T any](ctx context.Context, config *Config, timeout time.Duratio
 	if err != nil {
 		return result, err
 	}
-	memory, hasMemory := kvclient.GetReservation(ctx).(*reservation)
+	memory, hasMemory := kvclient.GetReservation(ctx).(*callMemory)
 	if hasMemory && memory.hasLargeRequest && ctx.Err() == nil {
 		// An immediate cancellation would release the memory while copies of the request are still queued for other nodes.
 		delayed, cancel := context.WithCancel(context.WithoutCancel(ctx))

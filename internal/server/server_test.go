@@ -21,15 +21,16 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "github.com/driftproof/driftproof/api/driftproof/v1"
-	"github.com/driftproof/driftproof/internal/admission/membudget"
+	"github.com/driftproof/driftproof/internal/admission"
+	"github.com/driftproof/driftproof/internal/admission/admissiontest"
 	"github.com/driftproof/driftproof/internal/kvclient"
+	"github.com/driftproof/driftproof/internal/rpc/connlimit"
+	"github.com/driftproof/driftproof/internal/rpc/transport"
 	"github.com/driftproof/driftproof/internal/server/apijson"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // The requests that need a cluster are tested in test/conformance.
-
-const budgetBytes = 256 << 20
 
 var errNotInitialized = errors.New("the node is not initialized")
 
@@ -37,7 +38,7 @@ func newUninitializedConfig() Config {
 	return Config{
 		GetDB:      func() (*kvclient.DB, error) { return nil, errNotInitialized },
 		CheckReady: func() error { return errNotInitialized },
-		Budget:     membudget.New(budgetBytes),
+		Account:    admission.NewAccount(1 << 30),
 		Metrics:    prometheus.NewRegistry(),
 	}
 }
@@ -72,12 +73,13 @@ func TestDebugEndpointsRequireFaultSetter(t *testing.T) {
 	requireError(t, serveRequest(handler, "GET", "/debug/pprof/heap", ""), 404, "not_found")
 }
 
-func TestBodyBudget(t *testing.T) {
+func TestOnlyALargeBodyWaitsForMemory(t *testing.T) {
 	handler := NewHTTPHandler(newUninitializedConfig()).(*httpHandler)
 	const target = "/v1/tenants/t/keys/k?timeout=50ms"
-	large := strings.Repeat("v", membudget.SmallBytes+1)
+	large := strings.Repeat("v", admission.SmallBytes+1)
 	requireError(t, serveRequest(handler, "PUT", target, large), 503, "unavailable")
-	require.True(t, handler.config.Budget.TryAcquire(budgetBytes), "a finished request holds no memory")
+	require.Zero(t, handler.config.Account.GetHeldBytes(), "a finished request holds no memory")
+	admissiontest.FillQueue(t, handler.config.Account.Calls)
 	requireError(t, serveRequest(handler, "PUT", target, large), 429, "overloaded")
 	requireError(t, serveRequest(handler, "PUT", target, "small"), 503, "unavailable")
 }
@@ -100,11 +102,12 @@ func TestHTTPStatusOfEveryCode(t *testing.T) {
 
 // serveGRPC serves config on loopback until the test ends, and returns a connection to it.
 func serveGRPC(t testing.TB, config Config) *grpc.ClientConn {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := connlimit.ListenTCP(&net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	require.NoError(t, err)
-	server := grpc.NewServer(grpc.ForceServerCodecV2(wire.Codec{}))
-	RegisterGRPC(server, config)
-	go func() { _ = server.Serve(listener) }() // Stop ends it.
+	server := NewGRPCServer(config, transport.ServerOptions()...)
+	go func() {
+		_ = server.Serve(connlimit.New([connlimit.ClassCount]int{100, 100, 100}).WrapListener(listener))
+	}() // Stop ends it.
 	t.Cleanup(server.Stop)
 	connection, err := grpc.NewClient(listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()))
 	require.NoError(t, err)

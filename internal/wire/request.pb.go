@@ -404,8 +404,10 @@ type Request struct {
 	ChecksFenceFirst bool `protobuf:"varint,31,opt,name=checks_fence_first,json=checksFenceFirst,proto3" json:"checks_fence_first,omitempty"`
 	// The sender cannot reach this leader, and asks a follower to pass the request on.
 	RelayToNodeId uint64 `protobuf:"varint,32,opt,name=relay_to_node_id,json=relayToNodeId,proto3" json:"relay_to_node_id,omitempty"`
-	// The large writes of one batch share this, and wait for memory together. It counts only before the key, where a node reads it before the value.
-	BatchId       uint64 `protobuf:"varint,33,opt,name=batch_id,json=batchId,proto3" json:"batch_id,omitempty"`
+	// A ping asks for the memory of a large request of this size. The node answers it once the memory is reserved, or refuses it.
+	ReservedBytes uint32 `protobuf:"varint,330,opt,name=reserved_bytes,json=reservedBytes,proto3" json:"reserved_bytes,omitempty"`
+	// The ID of that ping. The large request has it before its key, where a node reads it before the value. A ping with it ends the reservation.
+	ReservationId uint64 `protobuf:"varint,331,opt,name=reservation_id,json=reservationId,proto3" json:"reservation_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -692,9 +694,16 @@ func (x *Request) GetRelayToNodeId() uint64 {
 	return 0
 }
 
-func (x *Request) GetBatchId() uint64 {
+func (x *Request) GetReservedBytes() uint32 {
 	if x != nil {
-		return x.BatchId
+		return x.ReservedBytes
+	}
+	return 0
+}
+
+func (x *Request) GetReservationId() uint64 {
+	if x != nil {
+		return x.ReservationId
 	}
 	return 0
 }
@@ -920,7 +929,8 @@ type Response struct {
 	Items            []*Item `protobuf:"bytes,7,rep,name=items,proto3" json:"items,omitempty"`
 	// The user key at which a scan continues, in this shard or the next. Empty when the scan is complete.
 	ResumeKey []byte `protobuf:"bytes,8,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"`
-	HasMore   bool   `protobuf:"varint,9,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
+	// The response to a ping has this if it has passed other responses.
+	HasMore bool `protobuf:"varint,9,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
 	// The request's reverse, which a node of cluster version 1 ignores.
 	Reverse    bool   `protobuf:"varint,71,opt,name=reverse,proto3" json:"reverse,omitempty"`
 	Route      *Route `protobuf:"bytes,10,opt,name=route,proto3" json:"route,omitempty"`
@@ -1148,8 +1158,10 @@ func (x *RequestBatch) GetRequests() []*Request {
 
 // Responses return in any order and in any grouping.
 type ResponseBatch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Responses     []*Response            `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Responses []*Response            `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
+	// A batch with a chunk has no responses.
+	Chunk         *ResponseChunk `protobuf:"bytes,2,opt,name=chunk,proto3" json:"chunk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1191,6 +1203,74 @@ func (x *ResponseBatch) GetResponses() []*Response {
 	return nil
 }
 
+func (x *ResponseBatch) GetChunk() *ResponseChunk {
+	if x != nil {
+		return x.Chunk
+	}
+	return nil
+}
+
+// ResponseChunk is the next part of an encoded ResponseBatch with one large response. Other frames may come between its parts.
+type ResponseChunk struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	TotalBytes    uint32                 `protobuf:"varint,2,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
+	Data          []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResponseChunk) Reset() {
+	*x = ResponseChunk{}
+	mi := &file_internal_wire_request_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResponseChunk) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResponseChunk) ProtoMessage() {}
+
+func (x *ResponseChunk) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_request_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResponseChunk.ProtoReflect.Descriptor instead.
+func (*ResponseChunk) Descriptor() ([]byte, []int) {
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ResponseChunk) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *ResponseChunk) GetTotalBytes() uint32 {
+	if x != nil {
+		return x.TotalBytes
+	}
+	return 0
+}
+
+func (x *ResponseChunk) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
 // Node describes one node to the rest of the cluster.
 type Node struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1211,7 +1291,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_internal_wire_request_proto_msgTypes[7]
+	mi := &file_internal_wire_request_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1223,7 +1303,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[7]
+	mi := &file_internal_wire_request_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1236,7 +1316,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Node) GetId() uint64 {
@@ -1302,7 +1382,7 @@ type Directory struct {
 
 func (x *Directory) Reset() {
 	*x = Directory{}
-	mi := &file_internal_wire_request_proto_msgTypes[8]
+	mi := &file_internal_wire_request_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1314,7 +1394,7 @@ func (x *Directory) String() string {
 func (*Directory) ProtoMessage() {}
 
 func (x *Directory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[8]
+	mi := &file_internal_wire_request_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1327,7 +1407,7 @@ func (x *Directory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directory.ProtoReflect.Descriptor instead.
 func (*Directory) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Directory) GetClusterId() string {
@@ -1362,7 +1442,7 @@ var File_internal_wire_request_proto protoreflect.FileDescriptor
 
 const file_internal_wire_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/request.proto\x12\x16driftproof.internal.v1\x1a\x19internal/wire/shard.proto\x1a\x1binternal/wire/version.proto\"\x8b\n" +
+	"\x1binternal/wire/request.proto\x12\x16driftproof.internal.v1\x1a\x19internal/wire/shard.proto\x1a\x1binternal/wire/version.proto\"\xc6\n" +
 	"\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12?\n" +
@@ -1408,8 +1488,9 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"usage_only\x18= \x01(\bR\tusageOnly\x12%\n" +
 	"\x0ewith_checksums\x18( \x01(\bR\rwithChecksums\x12,\n" +
 	"\x12checks_fence_first\x18\x1f \x01(\bR\x10checksFenceFirst\x12'\n" +
-	"\x10relay_to_node_id\x18  \x01(\x04R\rrelayToNodeId\x12\x19\n" +
-	"\bbatch_id\x18! \x01(\x04R\abatchIdJ\x04\b\x1b\x10\x1c\"\xea\x01\n" +
+	"\x10relay_to_node_id\x18  \x01(\x04R\rrelayToNodeId\x12&\n" +
+	"\x0ereserved_bytes\x18\xca\x02 \x01(\rR\rreservedBytes\x12&\n" +
+	"\x0ereservation_id\x18\xcb\x02 \x01(\x04R\rreservationIdJ\x04\b\x1b\x10\x1cJ\x04\b!\x10\"\"\xea\x01\n" +
 	"\x0fTransactionStep\x12?\n" +
 	"\toperation\x18\x01 \x01(\x0e2!.driftproof.internal.v1.OperationR\toperation\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
@@ -1451,9 +1532,15 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\vfailed_step\x18F \x01(\rR\n" +
 	"failedStep\"K\n" +
 	"\fRequestBatch\x12;\n" +
-	"\brequests\x18\x01 \x03(\v2\x1f.driftproof.internal.v1.RequestR\brequests\"O\n" +
+	"\brequests\x18\x01 \x03(\v2\x1f.driftproof.internal.v1.RequestR\brequests\"\x8c\x01\n" +
 	"\rResponseBatch\x12>\n" +
-	"\tresponses\x18\x01 \x03(\v2 .driftproof.internal.v1.ResponseR\tresponses\"\xdc\x01\n" +
+	"\tresponses\x18\x01 \x03(\v2 .driftproof.internal.v1.ResponseR\tresponses\x12;\n" +
+	"\x05chunk\x18\x02 \x01(\v2%.driftproof.internal.v1.ResponseChunkR\x05chunk\"T\n" +
+	"\rResponseChunk\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1f\n" +
+	"\vtotal_bytes\x18\x02 \x01(\rR\n" +
+	"totalBytes\x12\x12\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\xdc\x01\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12!\n" +
@@ -1539,7 +1626,7 @@ func file_internal_wire_request_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_request_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_wire_request_proto_goTypes = []any{
 	(Operation)(0),          // 0: driftproof.internal.v1.Operation
 	(Condition)(0),          // 1: driftproof.internal.v1.Condition
@@ -1551,10 +1638,11 @@ var file_internal_wire_request_proto_goTypes = []any{
 	(*Response)(nil),        // 7: driftproof.internal.v1.Response
 	(*RequestBatch)(nil),    // 8: driftproof.internal.v1.RequestBatch
 	(*ResponseBatch)(nil),   // 9: driftproof.internal.v1.ResponseBatch
-	(*Node)(nil),            // 10: driftproof.internal.v1.Node
-	(*Directory)(nil),       // 11: driftproof.internal.v1.Directory
-	(*Descriptor)(nil),      // 12: driftproof.internal.v1.Descriptor
-	(*Build)(nil),           // 13: driftproof.internal.v1.Build
+	(*ResponseChunk)(nil),   // 10: driftproof.internal.v1.ResponseChunk
+	(*Node)(nil),            // 11: driftproof.internal.v1.Node
+	(*Directory)(nil),       // 12: driftproof.internal.v1.Directory
+	(*Descriptor)(nil),      // 13: driftproof.internal.v1.Descriptor
+	(*Build)(nil),           // 14: driftproof.internal.v1.Build
 }
 var file_internal_wire_request_proto_depIdxs = []int32{
 	0,  // 0: driftproof.internal.v1.Request.operation:type_name -> driftproof.internal.v1.Operation
@@ -1562,20 +1650,21 @@ var file_internal_wire_request_proto_depIdxs = []int32{
 	4,  // 2: driftproof.internal.v1.Request.steps:type_name -> driftproof.internal.v1.TransactionStep
 	0,  // 3: driftproof.internal.v1.TransactionStep.operation:type_name -> driftproof.internal.v1.Operation
 	1,  // 4: driftproof.internal.v1.TransactionStep.condition:type_name -> driftproof.internal.v1.Condition
-	12, // 5: driftproof.internal.v1.Route.shard:type_name -> driftproof.internal.v1.Descriptor
+	13, // 5: driftproof.internal.v1.Route.shard:type_name -> driftproof.internal.v1.Descriptor
 	2,  // 6: driftproof.internal.v1.Response.code:type_name -> driftproof.internal.v1.Code
 	5,  // 7: driftproof.internal.v1.Response.items:type_name -> driftproof.internal.v1.Item
 	6,  // 8: driftproof.internal.v1.Response.route:type_name -> driftproof.internal.v1.Route
 	3,  // 9: driftproof.internal.v1.RequestBatch.requests:type_name -> driftproof.internal.v1.Request
 	7,  // 10: driftproof.internal.v1.ResponseBatch.responses:type_name -> driftproof.internal.v1.Response
-	13, // 11: driftproof.internal.v1.Node.build:type_name -> driftproof.internal.v1.Build
-	6,  // 12: driftproof.internal.v1.Directory.routes:type_name -> driftproof.internal.v1.Route
-	10, // 13: driftproof.internal.v1.Directory.nodes:type_name -> driftproof.internal.v1.Node
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	10, // 11: driftproof.internal.v1.ResponseBatch.chunk:type_name -> driftproof.internal.v1.ResponseChunk
+	14, // 12: driftproof.internal.v1.Node.build:type_name -> driftproof.internal.v1.Build
+	6,  // 13: driftproof.internal.v1.Directory.routes:type_name -> driftproof.internal.v1.Route
+	11, // 14: driftproof.internal.v1.Directory.nodes:type_name -> driftproof.internal.v1.Node
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_request_proto_init() }
@@ -1591,7 +1680,7 @@ func file_internal_wire_request_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_request_proto_rawDesc), len(file_internal_wire_request_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

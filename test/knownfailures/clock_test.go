@@ -9,7 +9,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/base/hlc"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
-	"github.com/driftproof/driftproof/internal/rpc/batchconn"
+	"github.com/driftproof/driftproof/internal/rpc/batchwire"
 	"github.com/driftproof/driftproof/internal/rpc/framing"
 	"github.com/driftproof/driftproof/internal/rpc/framing/framingtest"
 	"github.com/driftproof/driftproof/internal/testing/faults"
@@ -25,7 +25,7 @@ func TestRow01ResumedLeaderIssuesNothing(t *testing.T) {
 	f := startFixture(t, localcluster.Config{})
 	former := f.findLeader("key")
 	others, shard := harness.ListOtherNodes(f.Cluster, former), f.locate("key").Shard.ShardId
-	stream, err := framingtest.Open(f.withTimeout(harness.WaitTimeout), t, framing.Dialer{}, former.Address, batchconn.ServiceName)
+	stream, err := framingtest.Open(f.withTimeout(harness.WaitTimeout), t, framing.Dialer{}, former.Address, batchwire.ServiceName)
 	require.NoError(t, err)
 	stream.SendMessage(t, &wire.RequestBatch{Requests: []*wire.Request{{Operation: wire.Operation_OPERATION_PING}}})
 	stream.ReceiveMessage(t, &wire.ResponseBatch{})

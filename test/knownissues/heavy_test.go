@@ -23,7 +23,7 @@ import (
 
 	pb "github.com/driftproof/driftproof/api/driftproof/v1"
 	"github.com/driftproof/driftproof/client"
-	"github.com/driftproof/driftproof/internal/rpc/batchconn"
+	"github.com/driftproof/driftproof/internal/rpc/batchwire"
 	"github.com/driftproof/driftproof/internal/rpc/framing/framingtest"
 	"github.com/driftproof/driftproof/internal/testing/knownissue"
 	"github.com/driftproof/driftproof/internal/tools/localcluster"
@@ -72,7 +72,7 @@ func TestTenantTokenCannotBlockControlRequests(t *testing.T) {
 		for id := range uint64(1000) {
 			batch.Requests = append(batch.Requests, &wire.Request{Id: id + 1, Operation: wire.Operation_OPERATION_CONTROL, Value: resolve, After: after, TimeoutMs: 60_000})
 		}
-		if stream, err := framingtest.Open(ctx, t, dialer, f.Nodes[0].Address, batchconn.ServiceName); err == nil {
+		if stream, err := framingtest.Open(ctx, t, dialer, f.Nodes[0].Address, batchwire.ServiceName); err == nil {
 			defer stream.Close()
 			stream.SendFrame(wire.Marshal(batch))
 		}
@@ -133,17 +133,25 @@ func TestLargestBatchesStayWithinMemory(t *testing.T) {
 func TestLargestGRPCBatchesStayWithinMemory(t *testing.T) {
 	skipUnlessHeavy(t)
 	f := startFixture(t, localcluster.Config{})
+	connection, err := grpc.NewClient(f.Nodes[0].Address, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	require.NoError(t, err)
+	defer connection.Close()
 	request := &pb.WriteBatchRequest{Tenant: "acme"}
 	for index := range 15 {
 		request.Writes = append(request.Writes, &pb.Write{Key: fmt.Append(nil, index), Value: makeRandomBytes(4 << 20)})
 	}
-	connection, err := grpc.NewClient(f.Nodes[0].Address, grpc.WithTransportCredentials(insecure.NewCredentials()))
-	require.NoError(t, err)
-	defer connection.Close()
-	runCallers(makeContext(t, 5*time.Minute), 16, func(ctx context.Context, _ int) {
+	for ; ; request.Writes = request.Writes[1:] {
+		if _, err = pb.NewDriftproofClient(connection).WriteBatch(t.Context(), request); err == nil {
+			break
+		}
+		require.ErrorContains(t, err, "this node's --memory limits one to")
+	}
+	require.Len(t, request.Writes, 7)
+	runCallers(makeContext(t, time.Minute), 16, func(ctx context.Context, _ int) {
 		_, _ = pb.NewDriftproofClient(connection).WriteBatch(ctx, request)
 	}, func() bool { return f.readPeakMiB() > maxResidentMiB })
-	require.LessOrEqual(knownissue.ExpectFailure(t), f.readPeakMiB(), maxResidentMiB)
+	t.Logf("the peak is %d MiB", f.readPeakMiB())
+	require.LessOrEqual(t, f.readPeakMiB(), maxResidentMiB)
 }
 
 // startNodeWithLongBounds returns one node whose descriptors exceed 64 MiB.

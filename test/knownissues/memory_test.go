@@ -21,7 +21,7 @@ import (
 	reflectionpb "google.golang.org/grpc/reflection/grpc_reflection_v1"
 
 	pb "github.com/driftproof/driftproof/api/driftproof/v1"
-	"github.com/driftproof/driftproof/internal/rpc/batchconn"
+	"github.com/driftproof/driftproof/internal/rpc/batchwire"
 	"github.com/driftproof/driftproof/internal/rpc/framing/framingtest"
 	"github.com/driftproof/driftproof/internal/tools/localcluster"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -69,7 +69,7 @@ func TestIncompleteHTTPHeadersStayWithinMemory(t *testing.T) {
 func (f *fixture) measurePeakWithFrame(frame []byte) (peakMiB int) {
 	dialer := f.createReadOnlyCredentials().NewDialer()
 	return f.measurePeakMiB(16, func(ctx context.Context, _ int) {
-		stream, err := framingtest.Open(ctx, f.t, dialer, f.Nodes[0].Address, batchconn.ServiceName)
+		stream, err := framingtest.Open(ctx, f.t, dialer, f.Nodes[0].Address, batchwire.ServiceName)
 		for ; ctx.Err() == nil; time.Sleep(time.Second) {
 			if err != nil {
 				return

@@ -26,7 +26,7 @@ import (
 
 	pb "github.com/driftproof/driftproof/api/driftproof/v1"
 	"github.com/driftproof/driftproof/client"
-	"github.com/driftproof/driftproof/internal/rpc/batchconn"
+	"github.com/driftproof/driftproof/internal/rpc/batchwire"
 	"github.com/driftproof/driftproof/internal/rpc/framing"
 	"github.com/driftproof/driftproof/internal/rpc/framing/framingtest"
 	"github.com/driftproof/driftproof/internal/security/clientauth"
@@ -140,7 +140,7 @@ func (c *caller) stallStream(ctx context.Context) error {
 		})
 	}
 	for _, node := range c.Nodes {
-		stream, err := framingtest.Open(c.t.Context(), c.t, framing.Dialer{}, node.Address, batchconn.ServiceName)
+		stream, err := framingtest.Open(c.t.Context(), c.t, framing.Dialer{}, node.Address, batchwire.ServiceName)
 		if !assert.NoError(c.t, err) {
 			return err
 		}

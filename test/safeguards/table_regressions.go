@@ -14,7 +14,7 @@ var regressionSafeguards = []safeguard{
 		edits: []edit{replace("return p.command.Watermark != 0", "return true")},
 	},
 	{
-		name: "fix-stalled-reader", guard: test{"internal/rpc/batchconn", "TestStalledReaderLosesItsMemoryToAWaiter"}, expected: `some memory is still held`,
+		name: "fix-stalled-reader", guard: test{"internal/rpc/batchserver", "TestStalledReaderLosesItsMemoryToAWaiter"}, expected: `some memory is still held`,
 		edits: []edit{replace("defer state.releaseMemory()", "")},
 	},
 	{

@@ -20,7 +20,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/driftproof/driftproof/client"
-	"github.com/driftproof/driftproof/internal/rpc/batchconn"
+	"github.com/driftproof/driftproof/internal/rpc/batchwire"
 	"github.com/driftproof/driftproof/internal/rpc/framing/framingtest"
 	"github.com/driftproof/driftproof/internal/security/certs"
 	"github.com/driftproof/driftproof/internal/security/clientauth"
@@ -133,7 +133,7 @@ func (f *fixture) sendHTTP(node *localcluster.Node, credentials clientauth.Crede
 
 // sendWire sends one request on a new stream. It converts the stream's refusal to a response.
 func (f *fixture) sendWire(credentials clientauth.Credentials, request *wire.Request) *wire.Response {
-	stream, err := framingtest.Open(f.ctx, f.t, credentials.NewDialer(), f.Nodes[0].Address, batchconn.ServiceName)
+	stream, err := framingtest.Open(f.ctx, f.t, credentials.NewDialer(), f.Nodes[0].Address, batchwire.ServiceName)
 	if err != nil {
 		require.Equal(f.t, unauthenticated, classifyGRPC(err), "%v", err)
 		return &wire.Response{Code: wire.Code_CODE_UNAUTHENTICATED}

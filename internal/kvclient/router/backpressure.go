@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/rpc/batchwire"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -34,8 +35,6 @@ type suppression struct {
 	until, passedAt time.Time
 	credit          int
 	message         string
-	// passedBatchID is the GetBatchID of the last request that passed.
-	passedBatchID uint64
 }
 
 func (b *backpressure) getSlot(request *wire.Request) *atomic.Pointer[suppression] {
@@ -71,10 +70,11 @@ func (b *backpressure) recordResponse(request *wire.Request, response *wire.Resp
 	b.getSlot(request).Store(s)
 }
 
-// check returns a refusal if request should not be sent, and nil otherwise. The large writes of a batch pass together.
-func (b *backpressure) check(request *wire.Request, batchID uint64, now time.Time) *wire.Response {
+// check returns a refusal if request should not be sent, and nil otherwise. A large write always passes,
+// because a node refuses it unread, and the writes of a batch should queue there together.
+func (b *backpressure) check(request *wire.Request, now time.Time) *wire.Response {
 	s := b.findSuppression(request)
-	if s == nil {
+	if s == nil || len(request.Value) > batchwire.MaxBatchBytes {
 		return nil
 	}
 	s.mutex.Lock()
@@ -82,12 +82,11 @@ func (b *backpressure) check(request *wire.Request, batchID uint64, now time.Tim
 	switch {
 	case !now.Before(s.until):
 		b.getSlot(request).CompareAndSwap(s, nil)
-	case batchID != 0 && batchID == s.passedBatchID:
 	case s.credit >= requestCredit:
 		s.credit -= requestCredit
 	case now.Sub(s.passedAt) < minSuppressionPeriod:
 		return &wire.Response{Code: wire.Code_CODE_OVERLOADED, Message: s.message}
 	}
-	s.passedAt, s.passedBatchID = now, batchID
+	s.passedAt = now
 	return nil
 }

@@ -14,15 +14,15 @@ var testRefusal = &wire.Response{Code: wire.Code_CODE_OVERLOADED, Message: "caus
 func TestBackpressureCoversOneShardAndTenantForOnePeriod(t *testing.T) {
 	var b backpressure
 	now, refused := time.Unix(100, 0), &wire.Request{ShardId: 2, TenantId: 7}
-	require.Nil(t, b.check(refused, 0, now))
+	require.Nil(t, b.check(refused, now))
 	b.recordResponse(refused, testRefusal, now, func() time.Time { return now })
-	require.EqualError(t, b.check(refused, 0, now.Add(minSuppressionPeriod-1)).Err(), "overloaded: cause")
-	require.Nil(t, b.check(&wire.Request{ShardId: 3, TenantId: 7}, 0, now))
-	require.Nil(t, b.check(&wire.Request{ShardId: 2, TenantId: 7 + uint64(len(b.slots))}, 0, now))
-	require.Nil(t, b.check(&wire.Request{ShardId: 2, TenantId: 7, Operation: wire.Operation_OPERATION_READ_TIMESTAMP}, 0, now))
-	require.Nil(t, b.check(&wire.Request{ShardId: 2, TenantId: 7, Operation: wire.Operation_OPERATION_FENCE}, 0, now))
+	require.EqualError(t, b.check(refused, now.Add(minSuppressionPeriod-1)).Err(), "overloaded: cause")
+	require.Nil(t, b.check(&wire.Request{ShardId: 3, TenantId: 7}, now))
+	require.Nil(t, b.check(&wire.Request{ShardId: 2, TenantId: 7 + uint64(len(b.slots))}, now))
+	require.Nil(t, b.check(&wire.Request{ShardId: 2, TenantId: 7, Operation: wire.Operation_OPERATION_READ_TIMESTAMP}, now))
+	require.Nil(t, b.check(&wire.Request{ShardId: 2, TenantId: 7, Operation: wire.Operation_OPERATION_FENCE}, now))
 	for range 10 {
-		require.Nil(t, b.check(refused, 0, now.Add(minSuppressionPeriod)))
+		require.Nil(t, b.check(refused, now.Add(minSuppressionPeriod)))
 	}
 }
 
@@ -33,7 +33,7 @@ func TestBackpressurePassesRequestsAsFastAsTheShardAnswers(t *testing.T) {
 	getNow := func() time.Time { return now }
 	countPassed := func(elapsed time.Duration) (passedCount int) {
 		for range 1000 {
-			if b.check(request, 0, now.Add(elapsed)) == nil {
+			if b.check(request, now.Add(elapsed)) == nil {
 				passedCount++
 			}
 		}
@@ -55,9 +55,10 @@ func TestBackpressurePassesTheLargeWritesOfABatchTogether(t *testing.T) {
 	b.recordResponse(request, testRefusal, now.Add(-time.Second), func() time.Time { return now })
 	now = now.Add(minSuppressionPeriod)
 	for range 4 {
-		require.Nil(t, b.check(request, 1, now))
+		require.Nil(t, b.check(&wire.Request{ShardId: 2, TenantId: 7, Value: make([]byte, 1<<20)}, now))
 	}
-	require.NotNil(t, b.check(request, 2, now))
+	require.Nil(t, b.check(request, now))
+	require.NotNil(t, b.check(request, now))
 }
 
 func TestBackpressureDoesNotEndAnUnresolvedWrite(t *testing.T) {

@@ -91,7 +91,7 @@ func (r *Router) deliverToLeader(ctx context.Context, request *wire.Request, cla
 			continue
 		}
 		request.ShardId = route.Shard.ShardId
-		if refusal := r.backpressure.check(request, GetBatchID(ctx, request), delivery.now); refusal != nil {
+		if refusal := r.backpressure.check(request, delivery.now); refusal != nil {
 			if delivery.evaluateResponse(refusal) {
 				return delivery.conclude(refusal)
 			}

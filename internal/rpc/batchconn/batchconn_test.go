@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -14,8 +13,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/driftproof/driftproof/internal/admission/membudget"
+	"github.com/driftproof/driftproof/internal/admission"
 	"github.com/driftproof/driftproof/internal/kvclient/router"
+	"github.com/driftproof/driftproof/internal/rpc/batchserver"
+	"github.com/driftproof/driftproof/internal/rpc/batchwire"
 	"github.com/driftproof/driftproof/internal/rpc/framing"
 	"github.com/driftproof/driftproof/internal/rpc/framing/framingtest"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -32,16 +33,14 @@ func echoValues(requests []*wire.Request, respond func(*wire.Response)) {
 	}
 }
 
-func newLargeBudget() *membudget.Budget { return membudget.New(1 << 30) }
-
-func newDefaultHandler(submit SubmitFunction) framing.Handler {
-	return NewHandler(submit, newLargeBudget(), nil)
+func newDefaultHandler(submit batchwire.SubmitFunction) framing.Handler {
+	return batchserver.NewHandler(submit, admission.NewAccount(4<<30), nil)
 }
 
 func startServer(t testing.TB, address string, service framing.Handler) (actualAddress string, stop func()) {
 	listener, err := net.Listen("tcp", address)
 	require.NoError(t, err)
-	return listener.Addr().String(), framingtest.Serve(t, listener, ServiceName, service)
+	return listener.Addr().String(), framingtest.Serve(t, listener, batchwire.ServiceName, service)
 }
 
 func startPool(t testing.TB, service framing.Handler) (*Pool, string) {
@@ -68,7 +67,7 @@ type heldRequest struct {
 	respond func(*wire.Response)
 }
 
-func holdRequests(held chan<- heldRequest) SubmitFunction {
+func holdRequests(held chan<- heldRequest) batchwire.SubmitFunction {
 	return func(requests []*wire.Request, respond func(*wire.Response)) {
 		for _, request := range requests {
 			held <- heldRequest{request, respond}
@@ -194,7 +193,7 @@ func (l gatedListener) Accept() (net.Conn, error) {
 func startGatedPool(t *testing.T, gate func([]byte) []byte) (*Pool, string) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	framingtest.Serve(t, gatedListener{listener, gate}, ServiceName, newDefaultHandler(func(requests []*wire.Request, respond func(*wire.Response)) {
+	framingtest.Serve(t, gatedListener{listener, gate}, batchwire.ServiceName, newDefaultHandler(func(requests []*wire.Request, respond func(*wire.Response)) {
 		for _, request := range requests {
 			respond(&wire.Response{Id: request.Id, Value: make([]byte, request.Limit)})
 		}
@@ -292,73 +291,4 @@ func TestCloseFailsOutstandingAndLaterCalls(t *testing.T) {
 	_, err = pool.Call(t.Context(), address, newPut(nil))
 	require.ErrorIs(t, err, router.ErrClosed)
 	require.ErrorIs(t, err, router.ErrNotSent)
-}
-
-func TestServerShedsRequestsBeyondItsLimit(t *testing.T) {
-	held, limits := make(chan heldRequest, 1), defaultLimits
-	limits.activeCount = 1
-	pool, address := startPool(t, newHandler(holdRequests(held), newLargeBudget(), limits))
-	for range 2 {
-		admitted := startCall(t.Context(), pool, address, newPut(nil))
-		first := <-held
-		response, err := pool.Call(t.Context(), address, newPut(nil))
-		require.NoError(t, err)
-		require.Equal(t, wire.Code_CODE_OVERLOADED, response.Code)
-		first.respond(&wire.Response{Id: first.request.Id})
-		require.Equal(t, wire.Code_CODE_OK, (<-admitted).response.GetCode())
-	}
-}
-
-type stalledWriter struct{ streamWriter }
-
-func (stalledWriter) ScheduleWrite() {}
-func (stalledWriter) WriteNow()      {}
-
-func TestServerBoundsUnsentResponses(t *testing.T) {
-	stream := &serverStream{
-		writer: stalledWriter{},
-		budget: newLargeBudget(),
-		limits: streamLimits{activeCount: 100, activeBytes: 1 << 20, pauseBytes: 1000, dropBytes: 5000},
-	}
-	batch := &wire.RequestBatch{}
-	for range 10 {
-		batch.Requests = append(batch.Requests, newPut(make([]byte, 2000)))
-	}
-	stream.submitBatch(batch.Requests, &activeBatch{submit: echoValues, size: batch.SizeVT()})
-	require.Zero(t, stream.activeBytes)
-	require.Len(t, stream.queue, 10)
-	require.Len(t, stream.queue[2].response.Value, 2000)
-	require.Equal(t, wire.Code_CODE_OUTCOME_UNKNOWN, stream.queue[3].response.Code)
-	ctx, cancel := context.WithCancel(t.Context())
-	cancel()
-	require.False(t, stream.awaitCapacity(ctx))
-	_, hasMore := stream.takeResponses(nil)
-	require.False(t, hasMore)
-	require.True(t, stream.awaitCapacity(ctx))
-}
-
-func TestServerRefusesAnOversizedBatch(t *testing.T) {
-	address, _ := startServer(t, "127.0.0.1:0", newDefaultHandler(echoValues))
-	stream, err := framingtest.Open(t.Context(), t, framing.Dialer{}, address, ServiceName)
-	require.NoError(t, err)
-	large := newPut(make([]byte, maxBatchBytes))
-	stream.SendMessage(t, &wire.RequestBatch{Requests: []*wire.Request{large, large, large}})
-	frame, err := stream.ReadFrame(nil)
-	keepalive := wire.Marshal(&wire.ResponseBatch{Responses: []*wire.Response{{}}})
-	for err == nil && len(bytes.ReplaceAll(frame, keepalive, nil)) == 0 { // The server sends keepalives while a frame arrives slowly.
-		frame, err = stream.ReadFrame(nil)
-	}
-	require.ErrorContains(t, err, "a batch of several requests")
-}
-
-func TestBatchDecodingLimitsSteps(t *testing.T) {
-	for stepCount, isAccepted := range map[int]bool{maxRequestFields: true, maxRequestFields + 1: false} {
-		request := &wire.Request{Steps: slices.Repeat([]*wire.TransactionStep{{}}, stepCount)}
-		for _, requests := range [][]*wire.Request{{request}, {newPut(nil), request}} {
-			data, err := (&wire.RequestBatch{Requests: requests}).MarshalVT()
-			require.NoError(t, err)
-			_, err = decodeBatch(data)
-			require.Equal(t, isAccepted, err == nil, "%d steps", stepCount)
-		}
-	}
 }

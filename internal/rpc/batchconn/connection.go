@@ -62,7 +62,7 @@ type connection struct {
 	// timedPingID is the unanswered ping that was queued at timedPingAt, or 0.
 	timedPingID uint64
 	timedPingAt time.Time
-	// answeredPingID is the last timed ping with a response, and roundTripTicks is how long that took, unless resumeAfterSilence has raised it.
+	// answeredPingID is the last timed ping whose response followed all earlier ones. roundTripTicks is how long the last one took, unless resumeAfterSilence has raised it.
 	answeredPingID uint64
 	roundTripTicks int
 	// latePingID was timedPingID when a silence of an open stream last failed the calls.
@@ -132,7 +132,7 @@ func (c *connection) enqueueCall(ctx context.Context, request *wire.Request, pen
 	c.lastID++
 	request.Id = c.lastID
 	wasEmpty := len(c.queue) == 0
-	pending.size = c.appendRequest(ctx, request)
+	pending.size = c.appendRequest(request)
 	pending.expiryTick = c.tick + countTicks(timeout+expiryGrace)
 	c.calls[request.Id] = pending
 	if len(c.calls) == 1 {
@@ -179,13 +179,13 @@ func (c *connection) releaseQueueSpace() {
 }
 
 // appendRequest encodes request into the queue and returns its size. It requires c.mutex.
-func (c *connection) appendRequest(ctx context.Context, request *wire.Request) int {
+func (c *connection) appendRequest(request *wire.Request) int {
 	size := request.SizeVT()
 	if count := len(c.queue); count == 0 || len(c.queue[count-1].data)+size > maxBatchBytes {
 		c.queue = append(c.queue, batchPool.Get().(*encodedBatch))
 	}
 	batch := c.queue[len(c.queue)-1]
-	batch.data, batch.lastID = appendRequestField(batch.data, c.encodePrefix(ctx, request), request, size), c.lastID
+	batch.data, batch.lastID = appendRequestField(batch.data, request, size), c.lastID
 	return size
 }
 
@@ -196,7 +196,7 @@ func (c *connection) appendPing() {
 		c.lastID++
 		ping.Id, c.timedPingID, c.timedPingAt = c.lastID, c.lastID, time.Now()
 	}
-	c.appendRequest(context.Background(), ping)
+	c.appendRequest(ping)
 	c.scheduleWrite()
 }
 
@@ -247,7 +247,9 @@ func (c *connection) deliverResponses(responses []*wire.Response, buffer []*call
 	c.failure = nil
 	for _, response := range responses {
 		if c.timedPingID != 0 && response.Id == c.timedPingID {
-			c.answeredPingID = response.Id
+			if !response.HasMore {
+				c.answeredPingID = response.Id
+			}
 			c.timedPingID, c.roundTripTicks = 0, c.countPingTicks()
 		}
 		buffer = append(buffer, c.calls[response.Id])

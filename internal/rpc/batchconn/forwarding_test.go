@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/driftproof/driftproof/internal/testing/knownissue"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -68,7 +67,7 @@ func TestNodePingsOnTheConnectionOfForwardedRequests(t *testing.T) {
 func TestForwardedPutDoesNotWaitBehindLargeGetsOfAnotherTenant(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		duration := measureCallDuration(t, startCongestedNodePool(t), &wire.Request{Operation: wire.Operation_OPERATION_PUT, TenantId: 2})
-		require.Less(knownissue.ExpectFailure(t), duration, time.Second)
+		require.Less(t, duration, time.Second)
 	})
 }
 
@@ -81,6 +80,6 @@ func TestForwardedLargePutDoesNotWaitForTheShareOfAnotherTenant(t *testing.T) {
 		}
 		synctest.Wait()
 		duration := measureCallDuration(t, pool, &wire.Request{Operation: wire.Operation_OPERATION_PUT, TenantId: 2, Value: value})
-		require.Less(knownissue.ExpectFailure(t), duration, time.Second)
+		require.Less(t, duration, time.Second)
 	})
 }

@@ -12,8 +12,10 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/test/bufconn"
 
-	"github.com/driftproof/driftproof/internal/admission/membudget"
+	"github.com/driftproof/driftproof/internal/admission"
 	"github.com/driftproof/driftproof/internal/base/task"
+	"github.com/driftproof/driftproof/internal/rpc/batchserver"
+	"github.com/driftproof/driftproof/internal/rpc/batchwire"
 	"github.com/driftproof/driftproof/internal/rpc/framing"
 	"github.com/driftproof/driftproof/internal/rpc/framing/framingtest"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -73,7 +75,7 @@ func (c linkConnection) Write(data []byte) (int, error) {
 
 func (l *simulatedLink) startPool(t *testing.T, handler framing.Handler) *Pool {
 	listener := bufconn.Listen(64 << 10)
-	framingtest.Serve(t, listener, ServiceName, handler)
+	framingtest.Serve(t, listener, batchwire.ServiceName, handler)
 	pool := NewPool(Config{Dialer: framing.Dialer{Connect: func(ctx context.Context, _ string) (net.Conn, error) {
 		time.Sleep(l.roundTrip)
 		connection, err := listener.DialContext(ctx)
@@ -149,7 +151,7 @@ func TestLargePutLeavesASilentNodeWithinTwoSeconds(t *testing.T) {
 // startExhaustedPool returns a pool on whose node the holders, which are tenant IDs, take all the memory that they can, with puts that get no answer.
 func startExhaustedPool(t *testing.T, holders ...uint64) *Pool {
 	held := make(chan heldRequest, 64)
-	handler := NewHandler(func(requests []*wire.Request, respond func(*wire.Response)) {
+	handler := batchserver.NewHandler(func(requests []*wire.Request, respond func(*wire.Response)) {
 		for _, request := range requests {
 			if slices.Contains(holders, request.TenantId) {
 				held <- heldRequest{request, respond}
@@ -157,7 +159,7 @@ func startExhaustedPool(t *testing.T, holders ...uint64) *Pool {
 				respond(&wire.Response{Id: request.Id})
 			}
 		}
-	}, membudget.New(membudget.MinCapacity), nil)
+	}, admission.NewAccount(admission.MinCapacity), nil)
 
 	holder := (&simulatedLink{}).startPool(t, handler)
 	t.Cleanup(func() {

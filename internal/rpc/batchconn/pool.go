@@ -1,4 +1,4 @@
-// Package batchconn carries concurrent calls to a node in batches on one stream of package framing.
+// Package batchconn is the client of the protocol in package batchwire. It carries concurrent calls to a node in batches.
 //
 // A lone call is sent at once, and only a busy connection waits for further ones.
 // A call costs no timer and no goroutine. One watchdog for each
@@ -12,8 +12,8 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/driftproof/driftproof/internal/admission/membudget"
 	"github.com/driftproof/driftproof/internal/kvclient/router"
+	"github.com/driftproof/driftproof/internal/rpc/batchwire"
 	"github.com/driftproof/driftproof/internal/rpc/framing"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -26,16 +26,10 @@ type Config struct {
 	GetClusterID func() string
 	// Calls to LocalAddress go to Local without a socket, if Local is not nil.
 	LocalAddress string
-	Local        SubmitFunction
-	// LocalBudget, unless it is nil, counts large requests to Local as a stream's handler does.
-	LocalBudget *membudget.Budget
+	Local        batchwire.SubmitFunction
 }
 
-// SubmitFunction starts requests and takes ownership of them. It does not block. It calls respond
-// exactly once for each, with Id copied, by the request's timeout. respond does not block.
-type SubmitFunction = func(requests []*wire.Request, respond func(*wire.Response))
-
-// connectionKey separates large requests from small ones, because a node reads no further request of a stream while one waits for memory.
+// connectionKey separates large requests from small ones, which would otherwise wait behind them in the socket's buffer.
 type connectionKey struct {
 	address string
 	isLarge bool
@@ -46,7 +40,7 @@ type connectionKey struct {
 type separateConnectionKey struct{}
 
 // WithSeparateConnection gives the calls under the returned context a connection that they share only with each other.
-// A stream's responses arrive in order, so on a slow link they would otherwise wait behind the caller's large ones.
+// One tenant's responses arrive in order, so on a slow link they would otherwise wait behind the caller's large ones.
 func WithSeparateConnection(ctx context.Context) context.Context {
 	return context.WithValue(ctx, separateConnectionKey{}, true)
 }
@@ -89,7 +83,13 @@ func (p *Pool) Call(ctx context.Context, address string, request *wire.Request) 
 			return nil, fmt.Errorf("%w: %w", router.ErrNotSent, router.ErrClosed)
 		}
 	}
-	response, err := target.call(ctx, request)
+	var response *wire.Response
+	var err error
+	if size > maxBatchBytes {
+		response, err = target.callWithReservation(ctx, request, size)
+	} else {
+		response, err = target.call(ctx, request)
+	}
 	if err != nil {
 		return convertCallError(err)
 	}
@@ -104,13 +104,6 @@ func (p *Pool) needsSeparateConnection(ctx context.Context, request *wire.Reques
 }
 
 func (p *Pool) callLocal(ctx context.Context, request *wire.Request) (*wire.Response, error) {
-	if budget := p.config.LocalBudget; request.MeasurePayload() > maxBatchBytes && budget != nil {
-		grant, err := budget.AdmitRequest(ctx, request.TenantId, int64(request.MeasurePayload()), membudget.LimitWait(request.GetTimeout()))
-		if err != nil {
-			return wire.ErrorResponse(err), nil
-		}
-		defer grant.Release()
-	}
 	responses := make(chan *wire.Response, 1)
 	p.config.Local([]*wire.Request{request.CloneVT()}, func(response *wire.Response) { responses <- response })
 	select {

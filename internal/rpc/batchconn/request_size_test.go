@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftproof/driftproof/internal/rpc/batchwire"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -14,7 +15,7 @@ func TestOversizedRequestClosesNoStream(t *testing.T) {
 	largest := newPut(make([]byte, wire.MaxMessageBytes))
 	largest.Value = largest.Value[(&wire.RequestBatch{Requests: []*wire.Request{largest}}).SizeVT()-wire.MaxMessageBytes:]
 	mostSteps := newPut(nil)
-	mostSteps.Steps = slices.Repeat([]*wire.TransactionStep{{}}, maxRequestFields-2)
+	mostSteps.Steps = slices.Repeat([]*wire.TransactionStep{{}}, batchwire.MaxRequestFields-2)
 	for name, request := range map[string]*wire.Request{"bytes": largest, "steps": mostSteps} {
 		t.Run(name, func(t *testing.T) {
 			pool, address := startPool(t, newDefaultHandler(echoValues))

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/kvclient/router"
+	"github.com/driftproof/driftproof/internal/rpc/batchwire"
 	"github.com/driftproof/driftproof/internal/rpc/framing"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -94,7 +95,7 @@ func (c *connection) runStream(ctx context.Context) error {
 	defer watchdog.Wait()
 	ctx, cancel := context.WithCancelCause(ctx)
 	watchdog.Go(func() { cancel(c.runWatchdog(ctx)) })
-	stream, err := c.config.Dialer.Open(attachClusterID(ctx, c.config.GetClusterID), c.address, ServiceName)
+	stream, err := c.config.Dialer.Open(attachClusterID(ctx, c.config.GetClusterID), c.address, batchwire.ServiceName)
 	if err == nil {
 		c.setStream(stream)
 		stream.StartWriter(c.takeBatch)
@@ -113,14 +114,14 @@ func (c *connection) setStream(stream *framing.Stream) {
 }
 
 func (c *connection) receiveBatches(stream *framing.Stream) (err error) {
-	batch := &wire.ResponseBatch{}
+	batch, partial := &wire.ResponseBatch{}, partialResponses{}
 	var frame []byte
 	var buffer []*call
 	for {
 		if frame, err = stream.ReadFrame(frame); err != nil {
 			return err
 		}
-		if frame, err = decodeResponses(frame, batch); err != nil {
+		if frame, err = partial.decodeFrame(frame, batch); err != nil {
 			return fmt.Errorf("decode a batch of responses: %w", err)
 		}
 		buffer = c.deliverResponses(batch.Responses, buffer)

@@ -6,13 +6,14 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/kvclient/router"
+	"github.com/driftproof/driftproof/internal/rpc/batchwire"
 	"github.com/driftproof/driftproof/internal/rpc/framing"
 )
 
 // The watchdog measures time in its own ticks. A ticker drops the ticks that it could not
 // deliver, so a pause of this process does not count as silence of the node.
 const (
-	tickInterval = 25 * time.Millisecond
+	tickInterval = batchwire.PingInterval
 	// pingTicks of silence with outstanding calls cause a ping. A later ping would let a held request count as a silence.
 	pingTicks = 1
 	// Silence for silenceFactor times the longest recent one fails the calls, within minFailTicks to failTicks, which
@@ -138,7 +139,7 @@ func (c *connection) resumeAfterSilence() {
 }
 
 // postponeExpiry keeps an overdue call with a router.IdleTimeout while it may be waiting for a slow link, where a repeat would
-// only queue behind it. A ping's response follows all that the node has queued, and a silence still fails the call. It requires c.mutex.
+// only queue behind it. A ping's response shows whether the node has more to send, and a silence still fails the call. It requires c.mutex.
 func (c *connection) postponeExpiry(pending *call) (isPostponed bool) {
 	timeout := router.GetIdleTimeout(pending.ctx)
 	if timeout == nil {
@@ -165,7 +166,7 @@ func (c *connection) countUploadTicks() (tickCount int) {
 	for _, pending := range c.calls {
 		tickCount = max(tickCount, pending.size/uploadBytesPerTick)
 	}
-	if c.stream != nil && c.stream.GetServerRevision() < framing.ProgressRevision {
+	if c.stream != nil && c.stream.GetPeerRevision() < framing.ProgressRevision {
 		return tickCount
 	}
 	return min(tickCount, maxUploadTicks)

@@ -188,25 +188,6 @@ func (c *Connection) GetSentBytes() int64 {
 	return c.sentBytes.Load()
 }
 
-// GetOwner returns the comparable identity that the connection counts toward, or nil on a nil or removed connection.
-func (c *Connection) GetOwner() any {
-	if c == nil {
-		return nil
-	}
-	c.limiter.mutex.Lock()
-	defer c.limiter.mutex.Unlock()
-	return c.owner
-}
-
-// IsClosed reports whether the socket has been closed. It is false on a nil connection.
-func (c *Connection) IsClosed() bool {
-	if c == nil {
-		return false
-	}
-	descriptor, err := c.SyscallConn()
-	return err != nil || descriptor.Control(func(uintptr) {}) != nil
-}
-
 // Close also releases the connection's part of the limit.
 func (c *Connection) Close() error {
 	err := c.TCPConn.Close()

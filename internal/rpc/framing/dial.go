@@ -22,6 +22,8 @@ type hello struct {
 	Headers metadata.MD `json:"headers"`
 	// AcceptsRevision asks for the server's revision. A released dialer omits it, and gets an empty acceptance.
 	AcceptsRevision bool `json:"accepts_revision"`
+	// Revision is the dialer's. It is 0 before ChunkRevision.
+	Revision byte `json:"revision"`
 }
 
 // Dialer opens streams. The zero value dials TCP, in plaintext.
@@ -86,7 +88,7 @@ func (d Dialer) runHandshake(ctx context.Context, address string, connection net
 // exchangeHello returns nil once the server has accepted the stream, whose writes then no longer block.
 func (d Dialer) exchangeHello(stream *Stream, address, service string) error {
 	headers, _ := metadata.FromOutgoingContext(stream.ctx)
-	encoded, err := json.Marshal(hello{Service: service, Headers: metadata.Join(d.Headers, headers), AcceptsRevision: true})
+	encoded, err := json.Marshal(hello{Service: service, Headers: metadata.Join(d.Headers, headers), AcceptsRevision: true, Revision: ChunkRevision})
 	if err != nil {
 		return err
 	}
@@ -96,7 +98,7 @@ func (d Dialer) exchangeHello(stream *Stream, address, service string) error {
 		return fmt.Errorf("the stream was not accepted: %w", err)
 	}
 	if len(acceptance) > 0 {
-		stream.serverRevision = acceptance[0]
+		stream.peerRevision = acceptance[0]
 	}
 	if d.Wrap != nil {
 		if stream.socket.Socket, err = d.Wrap(stream.ctx, address, stream.socket.Socket); err != nil {

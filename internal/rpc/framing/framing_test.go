@@ -215,7 +215,7 @@ func TestOnlyADialerThatAsksGetsTheRevision(t *testing.T) {
 		stream, err := f.dialer.Open(t.Context(), f.address, serviceName)
 		require.NoError(t, err)
 		defer stream.Close()
-		require.EqualValues(t, framing.ProgressRevision, stream.GetServerRevision())
+		require.EqualValues(t, framing.ChunkRevision, stream.GetPeerRevision())
 
 		socket, err := net.Dial("tcp", f.address)
 		require.NoError(t, err)

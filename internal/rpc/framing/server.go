@@ -115,9 +115,10 @@ func (s *Server) serveStream(stream *Stream, encodedHello []byte) error {
 	if err != nil {
 		return err
 	}
+	stream.peerRevision = received.Revision
 	var acceptance []byte
 	if received.AcceptsRevision {
-		acceptance = []byte{ProgressRevision}
+		acceptance = []byte{ChunkRevision}
 	}
 	if _, err := stream.connection.Write(AppendFrame(nil, acceptance)); err != nil {
 		return err

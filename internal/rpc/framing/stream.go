@@ -31,6 +31,8 @@ const (
 	errorFlag   = 1 << 31
 	// ProgressRevision is the first revision of a server that sends keepalives while a client's frame arrives.
 	ProgressRevision = 1
+	// ChunkRevision is the first revision of a dialer that accepts a large response in chunks. It is that of this build.
+	ChunkRevision = 2
 
 	// A frame larger than readBufferBytes is read into its own memory directly.
 	readBufferBytes = 16 << 10
@@ -50,8 +52,8 @@ type Stream struct {
 	writer     writer
 	// takenSegments belongs to TakeSegmentCounts.
 	takenSegments segmentTotals
-	// serverRevision is set by Dialer.Open.
-	serverRevision byte
+	// peerRevision is set by the exchange of the hello.
+	peerRevision byte
 }
 
 func newStream(ctx context.Context, connection net.Conn, socket *bufferedSocket) *Stream {
@@ -66,14 +68,11 @@ func newStream(ctx context.Context, connection net.Conn, socket *bufferedSocket)
 // Context is done once the stream has been closed or a write has failed.
 func (s *Stream) Context() context.Context { return s.ctx }
 
-// GetServerRevision returns the revision that the server accepted a dialed stream with.
-func (s *Stream) GetServerRevision() byte { return s.serverRevision }
+// GetPeerRevision returns the revision of the other end.
+func (s *Stream) GetPeerRevision() byte { return s.peerRevision }
 
 // GetReceivedBytes returns how many bytes have been read from the socket.
 func (s *Stream) GetReceivedBytes() int64 { return s.socket.receivedBytes.Load() }
-
-// IsClosed reports whether Context is done.
-func (s *Stream) IsClosed() bool { return s.ctx.Err() != nil }
 
 // ObserveReads makes the reading goroutine call onReceive whenever bytes arrive. It must precede the first read of a frame.
 func (s *Stream) ObserveReads(onReceive func()) {

@@ -14,7 +14,7 @@ import (
 
 	"google.golang.org/grpc/metadata"
 
-	"github.com/driftproof/driftproof/internal/admission/membudget"
+	"github.com/driftproof/driftproof/internal/admission"
 	"github.com/driftproof/driftproof/internal/rpc/framing"
 )
 
@@ -116,7 +116,7 @@ func (s *sender) receiveFrames(stream *framing.Stream) error {
 		}
 		s.isActive.Store(true)
 		if len(frame) > framing.TargetWriteBytes { // A majority does not wait for a slow follower, whose backlog no client's budget bounds.
-			membudget.AwaitHeapUnderPressure(int64(len(frame)))
+			admission.AwaitHeapUnderPressure(int64(len(frame)))
 		}
 		s.transport.config.Handler.HandleFrame(s.key.to, frame)
 	}

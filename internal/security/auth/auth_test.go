@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/driftproof/driftproof/internal/rpc/batchconn"
+	"github.com/driftproof/driftproof/internal/rpc/batchwire"
 	"github.com/driftproof/driftproof/internal/security/clientauth"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -157,7 +157,7 @@ func BenchmarkGuardStream(b *testing.B) {
 			respond(response)
 		}
 	}
-	for name, submit := range map[string]batchconn.SubmitFunction{
+	for name, submit := range map[string]batchwire.SubmitFunction{
 		"unguarded": unguarded, "guarded": NewAuthenticator(Config{}).GuardStream(b.Context(), principal, unguarded),
 	} {
 		b.Run(name, func(b *testing.B) {

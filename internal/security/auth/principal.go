@@ -10,6 +10,7 @@ import (
 	"math/big"
 	"sync/atomic"
 
+	"github.com/driftproof/driftproof/internal/admission"
 	"github.com/driftproof/driftproof/internal/base/hlc"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/kvclient"
@@ -75,13 +76,16 @@ func (p *Principal) GetTenant() kvclient.TenantInfo {
 	return kvclient.TenantInfo{ID: keyspace.TenantID(tenant.GetId()), Name: tenant.GetName(), CreatedAt: hlc.Timestamp(tenant.GetCreatedAt())}
 }
 
-// GetMemoryOwner returns the tenant ID that the principal's large requests count toward, whichever tenant they name, because they
-// are authorized only once they have arrived. It is 0 for a monitor, and nil if p is nil or may read every tenant.
-func (p *Principal) GetMemoryOwner() *uint64 {
-	if p == nil || p.permits(AccessRead, false) {
+// GetMemoryOwner returns whom the principal's requests count toward, whichever tenant they name, because large
+// ones are authorized only once they have arrived. It is nil if p is nil, a node or an administrator.
+func (p *Principal) GetMemoryOwner() *admission.Owner {
+	switch {
+	case p == nil || p.permits(AccessAdmin, false):
 		return nil
+	case p.token.Tenant != nil:
+		return &admission.Owner{TenantID: p.token.Tenant.Id}
 	}
-	return new(p.token.GetTenant().GetId())
+	return &admission.Owner{TokenID: p.token.Id}
 }
 
 func (p *Principal) isReadAll() bool { return p.token.GetRole() == wire.TokenRole_TOKEN_ROLE_READ_ALL }

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/driftproof/driftproof/internal/kvclient/router"
-	"github.com/driftproof/driftproof/internal/rpc/batchconn"
+	"github.com/driftproof/driftproof/internal/rpc/batchwire"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -18,14 +18,14 @@ type guard struct {
 	ctx           context.Context
 	authenticator *Authenticator
 	principal     *Principal
-	submit        batchconn.SubmitFunction
+	submit        batchwire.SubmitFunction
 	// view is nil if the principal may read every tenant.
 	view *tenantView
 }
 
 // GuardStream returns submit, limited to what principal may do. It executes the token operations itself.
 // A revocation refuses every later request and the reads in progress. It leaves the stream open, so that writes get their outcomes.
-func (a *Authenticator) GuardStream(ctx context.Context, principal *Principal, submit batchconn.SubmitFunction) batchconn.SubmitFunction {
+func (a *Authenticator) GuardStream(ctx context.Context, principal *Principal, submit batchwire.SubmitFunction) batchwire.SubmitFunction {
 	g := &guard{ctx: ctx, authenticator: a, principal: principal, submit: submit}
 	if !principal.permits(AccessRead, false) {
 		g.view = newTenantView(principal.token.Tenant)

@@ -126,7 +126,7 @@ func (i *Injector) runUnary(ctx context.Context, remote remoteEnd, call func(*ex
 }
 
 // DialOptions applies the network faults to the unary RPCs that this node sends to another node, and
-// identifies this node to the other's ServerOptions. The target must end in the advertised address.
+// identifies this node to the other's ServeUnary. The target must end in the advertised address.
 func (i *Injector) DialOptions(selfAddress string) []grpc.DialOption {
 	interceptUnary := func(ctx context.Context, method string, request, response any, connection *grpc.ClientConn,
 		invoke grpc.UnaryInvoker, options ...grpc.CallOption,
@@ -143,12 +143,8 @@ func (i *Injector) DialOptions(selfAddress string) []grpc.DialOption {
 	return []grpc.DialOption{grpc.WithChainUnaryInterceptor(interceptUnary)}
 }
 
-// ServerOptions applies the network faults to the unary RPCs from clients, and from nodes that use DialOptions.
-func (i *Injector) ServerOptions() []grpc.ServerOption {
-	return []grpc.ServerOption{grpc.ChainUnaryInterceptor(i.serveUnary)}
-}
-
-func (i *Injector) serveUnary(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (response any, err error) {
+// ServeUnary applies the network faults to the unary RPCs from clients, and from nodes that use DialOptions.
+func (i *Injector) ServeUnary(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (response any, err error) {
 	err = i.runUnary(ctx, identifyCaller(ctx), func(started *exchange) (err error) {
 		if message, isMessage := request.(proto.Message); isMessage {
 			started.limitReceiveRate(proto.Size(message))

@@ -49,7 +49,7 @@ func runOnBothSides(t *testing.T, test func(*testing.T, fixture)) {
 				clientInjector, serverInjector := NewInjector(hlc.NewSystemClock()), NewInjector(hlc.NewSystemClock())
 				listener := bufconn.Listen(1 << 20)
 				streamServer := framing.NewServer(map[string]framing.Service{"echo": framingtest.AcceptAll(framingtest.Echo)}, serverInjector.WrapAccepted)
-				server := grpc.NewServer(append(serverInjector.ServerOptions(), streamServer.ShareListener(insecure.NewCredentials()))...)
+				server := grpc.NewServer(grpc.UnaryInterceptor(serverInjector.ServeUnary), streamServer.ShareListener(insecure.NewCredentials()))
 				grpc_health_v1.RegisterHealthServer(server, health.NewServer())
 				framingtest.Run(t, listener, streamServer, server)
 				connect := func(dialer framing.Dialer, options ...grpc.DialOption) endpoint {

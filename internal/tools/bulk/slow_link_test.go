@@ -16,10 +16,11 @@ import (
 	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/driftproof/driftproof/client"
-	"github.com/driftproof/driftproof/internal/admission/membudget"
+	"github.com/driftproof/driftproof/internal/admission"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/base/task"
-	"github.com/driftproof/driftproof/internal/rpc/batchconn"
+	"github.com/driftproof/driftproof/internal/rpc/batchserver"
+	"github.com/driftproof/driftproof/internal/rpc/batchwire"
 	"github.com/driftproof/driftproof/internal/rpc/framing/framingtest"
 	"github.com/driftproof/driftproof/internal/testing/knownissue"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -94,7 +95,7 @@ func startLinkFixture(t *testing.T) *linkFixture {
 		}}},
 	}).MarshalVT()
 	require.NoError(t, err)
-	framingtest.Serve(t, listener, batchconn.ServiceName, batchconn.NewHandler(func(requests []*wire.Request, respond func(*wire.Response)) {
+	framingtest.Serve(t, listener, batchwire.ServiceName, batchserver.NewHandler(func(requests []*wire.Request, respond func(*wire.Response)) {
 		for _, request := range requests {
 			response := &wire.Response{Id: request.Id, Timestamp: 1}
 			switch operation := request.Operation; {
@@ -122,7 +123,7 @@ func startLinkFixture(t *testing.T) *linkFixture {
 			}
 			respond(response)
 		}
-	}, membudget.New(1<<30), nil))
+	}, admission.NewAccount(1<<30), nil))
 	cluster, err := client.Connect(t.Context(), []string{address}, client.WithDialer(func(ctx context.Context, _ string) (net.Conn, error) {
 		connection, err := listener.DialContext(ctx)
 		openContext, cancel := context.WithCancel(context.Background())

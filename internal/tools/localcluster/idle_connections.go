@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/base/task"
-	"github.com/driftproof/driftproof/internal/rpc/batchconn"
+	"github.com/driftproof/driftproof/internal/rpc/batchwire"
 	"github.com/driftproof/driftproof/internal/security/clientauth"
 )
 
@@ -37,7 +37,7 @@ func (n *Node) HoldIdleConnections(ctx context.Context, credentials clientauth.C
 		func(onOpen func()) { holdConnection(ctx, n.Address, http2TLS, http2Preface, onOpen) },
 		func(onOpen func()) { holdConnection(ctx, n.HTTPAddress, credentials.TLS, request, onOpen) },
 		func(onOpen func()) {
-			if stream, err := credentials.NewDialer().Open(ctx, n.Address, batchconn.ServiceName); err == nil {
+			if stream, err := credentials.NewDialer().Open(ctx, n.Address, batchwire.ServiceName); err == nil {
 				defer stream.Close()
 				onOpen()
 				_, _ = stream.ReadFrame(nil) // It returns when the stream ends.

@@ -1,4 +1,4 @@
-package batchconn
+package batchserver
 
 import (
 	"testing"
@@ -17,9 +17,14 @@ func TestIdleStreamIsClosedWithoutAnErrorForItsCaller(t *testing.T) {
 	limits.idleCheckInterval = 20 * time.Millisecond
 	handle := newHandler(func(requests []*wire.Request, respond func(*wire.Response)) {
 		time.AfterFunc(3*limits.idleCheckInterval, func() { echoValues(requests, respond) })
-	}, newLargeBudget(), limits)
+	}, newSmallAccount(), nil, limits)
 	pool, address := startPool(t, func(stream *framing.Stream) error {
-		defer notify(endings)
+		defer func() {
+			select {
+			case endings <- struct{}{}:
+			default:
+			}
+		}()
 		return handle(stream)
 	})
 	caller := router.New(router.Config{Caller: pool, Runtime: task.System{}})

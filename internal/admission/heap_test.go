@@ -1,4 +1,4 @@
-package membudget
+package admission
 
 import (
 	"math"
@@ -8,13 +8,15 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
 
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 )
 
 func TestOnlyASeriesOfLargeValuesWaitsForAFullHeap(t *testing.T) {
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(math.MaxInt64))
-	heapGate.admittedUntil = time.Time{}
+	const burstDuration = time.Second * keyspace.MaxValueBytes / minAdmittedBytesPerSecond
+	fullHeapLimiter = rate.NewLimiter(fullHeapLimiter.Limit(), fullHeapLimiter.Burst())
 	heapGate.delayedAt.Store(nil)
 	synctest.Test(t, func(t *testing.T) {
 		measureVirtualDelay := func(await func(int64), valueCount int) time.Duration {

@@ -16,7 +16,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "github.com/driftproof/driftproof/api/driftproof/v1"
-	"github.com/driftproof/driftproof/internal/admission/membudget"
+	"github.com/driftproof/driftproof/internal/admission"
+	"github.com/driftproof/driftproof/internal/admission/admissiontest"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/base/task"
 	"github.com/driftproof/driftproof/internal/kvclient"
@@ -61,30 +62,32 @@ const multiGetTarget, threeLargeKeys = "/v1/tenants/t/multi-get?at=2", `{"keys":
 func TestLargeReadWaitsForMemoryAndIsStreamed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		config := newLargeValueConfig()
-		require.True(t, config.Budget.TryAcquire(budgetBytes-1<<20))
-		time.AfterFunc(time.Second, func() { config.Budget.Release(budgetBytes - 1<<20) })
+		time.AfterFunc(time.Second, admissiontest.FillQueue(t, config.Account.Calls))
 		recorder := serveRequest(NewHTTPHandler(config), "POST", multiGetTarget, threeLargeKeys)
 		expected, err := json.Marshal(apijson.NewMultiGet(slices.Repeat([][]byte{[]byte("large")}, 3),
 			slices.Repeat([]kvclient.Result{{Value: make([]byte, 1<<20), Found: true, Timestamp: 2}}, 3)))
 		require.NoError(t, err)
 		require.True(t, recorder.Body.String() == string(expected)+"\n", "the body starts with %.200s", recorder.Body)
-		require.EqualValues(t, 1, config.Budget.GetWaitCount())
-		require.True(t, config.Budget.TryAcquire(budgetBytes), "a finished call holds no memory")
+		require.EqualValues(t, 1, config.Account.GetWaitCount())
+		require.Zero(t, config.Account.GetHeldBytes(), "a finished call holds no memory")
 	})
 }
 
-func TestCallAboveTheCapacityRunsAlone(t *testing.T) {
+func TestCallAboveTheCapacityIsServedUpToALimit(t *testing.T) {
 	config := newLargeValueConfig()
-	config.Budget = membudget.New(1 << 19)
+	config.Account = admission.NewAccount(3 << 20)
 	api := pb.NewDriftproofClient(serveGRPC(t, config))
 	_, err := api.Get(t.Context(), &pb.GetRequest{Tenant: "t", Key: []byte("large")})
 	require.NoError(t, err)
 	_, err = api.Put(t.Context(), &pb.PutRequest{Tenant: "t", Key: []byte("k"), Value: make([]byte, 1<<20)})
 	require.NoError(t, err)
 	require.Equal(t, 200, serveRequest(NewHTTPHandler(config), "POST", multiGetTarget, threeLargeKeys).Code)
+	_, err = api.Put(t.Context(), &pb.PutRequest{Tenant: "t", Key: []byte("k"), Value: make([]byte, 2<<20)})
+	require.ErrorContains(t, err, "too_large: the request has 2097163 bytes; this node's --memory limits one to 1572864")
+	requireError(t, serveRequest(NewHTTPHandler(config), "PUT", "/v1/tenants/t/keys/k", strings.Repeat("v", 2<<20)), 413, "too_large")
 }
 
-func TestMemoryBudgetCoversBothProtocols(t *testing.T) {
+func TestAccountCoversBothProtocols(t *testing.T) {
 	t.Parallel() // Each refusal of a large call follows a wait.
 	config := newLargeValueConfig()
 	handler := NewHTTPHandler(config)
@@ -96,17 +99,19 @@ func TestMemoryBudgetCoversBothProtocols(t *testing.T) {
 
 	require.Equal(t, 200, serveRequest(handler, "POST", multiGetTarget, threeLargeKeys).Code)
 	require.Equal(t, codes.OK, getCode(api.Put(t.Context(), putLarge)))
-	others := &reservation{budget: config.Budget}
-	require.NoError(t, others.Reserve(budgetBytes-2<<20))
+	admissiontest.RequireReleased(t, config.Account)
+	admissiontest.FillShare(t, config.Account.Calls, admission.Owner{TenantID: 1})
+	others := config.Account.Calls.NewReservation(admission.Owner{TenantID: 2}, nil)
+	require.True(t, others.TryResize(126<<20))
 	requireError(t, serveRequest(handler, "POST", multiGetTarget, threeLargeKeys), 429, "overloaded")
 	require.Equal(t, codes.OK, getCode(api.Get(t.Context(), getLarge)))
 
-	require.NoError(t, others.Reserve(2<<20), "a finished call holds no memory")
+	require.Eventually(t, func() bool { return others.TryResize(128 << 20) }, time.Minute, time.Millisecond)
 	require.Equal(t, codes.ResourceExhausted, getCode(api.Get(t.Context(), getLarge)))
 	require.Equal(t, codes.ResourceExhausted, getCode(api.Put(t.Context(), putLarge)))
 	require.Equal(t, codes.OK, getCode(api.Get(t.Context(), getSmall)))
 
-	require.True(t, config.Budget.TryAcquireSmall(budgetBytes))
+	admissiontest.FillQueue(t, config.Account.Small)
 	require.Equal(t, codes.ResourceExhausted, getCode(api.Get(t.Context(), getSmall)))
 	requireError(t, serveRequest(handler, "GET", "/v1/tenants/t/keys/small", ""), 429, "overloaded")
 	require.Equal(t, 200, serveRequest(handler, "GET", "/healthz", "").Code)
@@ -127,7 +132,7 @@ func TestBatchesShareALimitOfGoroutines(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		caller := &blockedCaller{}
 		config := newCallerConfig(caller)
-		config.Budget = membudget.New(membudget.MinCapacity)
+		config.Account = admission.NewAccount(admission.MinCapacity)
 		handler, body := NewHTTPHandler(config), `{"keys":[`+strings.Repeat(`"aw==",`, 255)+`"aw=="]}`
 		var calls sync.WaitGroup
 		for range 50 {
@@ -138,8 +143,7 @@ func TestBatchesShareALimitOfGoroutines(t *testing.T) {
 		calls.Wait()
 		time.Sleep(time.Minute) // The background tasks of the router must end inside the bubble.
 		require.InDelta(t, 1024, getCount, 256)
-		grantedCount, _ := config.Budget.AcquireWorkers(512)
-		require.Equal(t, 512, grantedCount, "finished calls hold no goroutine")
+		require.Zero(t, config.Account.GetHeldBytes(), "finished calls hold no goroutine")
 	})
 }
 
@@ -157,7 +161,7 @@ func (c *stalledTenantCaller) Call(ctx context.Context, address string, request 
 func TestLargeRequestsOfOneTenantLeaveMemoryToOthers(t *testing.T) {
 	caller := &stalledTenantCaller{}
 	config := newCallerConfig(caller)
-	config.Budget = membudget.New(membudget.MinCapacity)
+	config.Account = admission.NewAccount(admission.MinCapacity)
 	api, value := pb.NewDriftproofClient(serveGRPC(t, config)), make([]byte, 1<<20)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 	var calls sync.WaitGroup
@@ -189,11 +193,7 @@ func (slowCaller) Call(ctx context.Context, address string, request *wire.Reques
 func TestBatchTakesGoroutinesThatAreReleasedAfterItsStart(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		config := newCallerConfig(slowCaller{})
-		for grantedCount := 1; grantedCount > 0; {
-			var release func()
-			grantedCount, release = config.Budget.AcquireWorkers(1 << 20)
-			time.AfterFunc(time.Second, release)
-		}
+		time.AfterFunc(time.Second, admissiontest.FillShare(t, config.Account.Small, admission.Owner{TenantName: "t", Class: admission.Overhead}))
 		recorder := serveRequest(NewHTTPHandler(config), "POST", multiGetTarget, `{"keys":[`+strings.Repeat(`"aw==",`, 999)+`"aw=="]}`)
 		time.Sleep(time.Minute) // As above.
 		require.Equal(t, 200, recorder.Code, "%.200s", recorder.Body)

@@ -1,4 +1,4 @@
-package membudget
+package admission
 
 import (
 	"runtime"
@@ -7,30 +7,32 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 )
 
 const (
 	// headroomBytes is for the copies, about 14, that a node makes of the largest value.
-	headroomBytes = 14 * keyspace.MaxValueBytes
-	// minAdmittedBytesPerSecond pass even if the heap is full, with bursts of burstDuration. An occasional value is not what fills it.
+	headroomBytes             = 14 * keyspace.MaxValueBytes
 	minAdmittedBytesPerSecond = 16 << 20
-	burstDuration             = time.Second * keyspace.MaxValueBytes / minAdmittedBytesPerSecond
 	heapPollInterval          = 5 * time.Millisecond
 	pressureDuration          = time.Second
 )
 
 // heapGate is global, as the heap is.
 var heapGate struct {
+	// The mutex admits one value at a time, because each needs the headroom that a collection has freed.
 	sync.Mutex
-	// admittedUntil is when minAdmittedBytesPerSecond covers the values so far. It is not in the future.
-	admittedUntil time.Time
 	// delayedAt is when AwaitHeap last found the heap full, or nil.
 	delayedAt atomic.Pointer[time.Time]
 }
 
+// fullHeapLimiter passes values even if the heap is full. An occasional one is not what fills it.
+var fullHeapLimiter = rate.NewLimiter(minAdmittedBytesPerSecond, keyspace.MaxValueBytes)
+
 // AwaitHeap delays a large value until the Go heap has room for its copies. The runtime's memory limit is soft: threads that copy
-// such values allocate hundreds of megabytes during one concurrent collection. The heap also holds what no Budget counts,
+// such values allocate hundreds of megabytes during one concurrent collection. The heap also holds what no Account counts,
 // such as the entries from other leaders and the buffers of compactions.
 func AwaitHeap(byteCount int64) {
 	if byteCount > headroomBytes/2 && isHeapFull(byteCount) { // The previous batch is probably garbage by now.
@@ -52,18 +54,18 @@ func AwaitHeapUnderPressure(byteCount int64) {
 func collectUntilAdmitted(byteCount int64) (wasDelayed bool) {
 	heapGate.Lock()
 	defer heapGate.Unlock()
-	credit := min(time.Since(heapGate.admittedUntil), burstDuration)
-	deadline := time.Now().Add(time.Duration(byteCount)*time.Second/minAdmittedBytesPerSecond - credit)
-	for delay := time.Duration(0); time.Now().Before(deadline); delay = 2*delay + heapPollInterval {
+	for delay := time.Duration(0); byteCount > 0; {
+		if partBytes := min(byteCount, keyspace.MaxValueBytes); fullHeapLimiter.AllowN(time.Now(), int(partBytes)) {
+			byteCount -= partBytes
+			continue
+		}
 		if !isHeapFull(0) {
-			deadline = time.Now()
 			break
 		}
 		time.Sleep(delay)
 		runtime.GC()
-		wasDelayed = true
+		delay, wasDelayed = 2*delay+heapPollInterval, true
 	}
-	heapGate.admittedUntil = deadline
 	return wasDelayed
 }
 

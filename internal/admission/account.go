@@ -1,0 +1,76 @@
+// Package admission decides when a node takes on a request, so that it stays within its memory and no tenant displaces another.
+//
+// One rule bounds every owner: after an admission it holds no more than remains free. An owner that holds nothing needs only its
+// own bytes. So a tenant alone gets half, however long it keeps them, and the next one always finds room. Nobody needs to be aborted
+// for being slow. Owners that wait are served by deficit round robin. journal/decisions/admission-queue.md has the alternatives.
+package admission
+
+import "github.com/driftproof/driftproof/internal/wire"
+
+const (
+	// SmallBytes is the most data of a small request or response. Small ones never wait.
+	SmallBytes = 64 << 10
+	// GoroutineBytes is the cost of a goroutine with one small request in progress.
+	GoroutineBytes = 8 << 10
+	// MinCapacity lets two owners hold the largest value in each part of an Account.
+	MinCapacity = 32 << 20
+	// requestWeight counts a request against a response, because a node also holds the writes of the two leaders that it follows.
+	requestWeight = 3
+)
+
+// Account divides the memory for requests and responses in progress. A holder of Small may wait for one of the
+// others, and a holder of Calls for the Streams of another node. With one pool, two full nodes would wait for each other.
+type Account struct {
+	// Small has half of the capacity. Calls has a quarter for the large data of HTTP and gRPC, and Streams one for that of the batched protocol.
+	Small, Calls, Streams *Queue
+}
+
+// NewAccount returns an account of capacity bytes in all.
+func NewAccount(capacity int64) *Account {
+	return &Account{Small: NewQueue(capacity / 2), Calls: NewQueue(capacity / 4), Streams: NewQueue(capacity / 4)}
+}
+
+// GetWaitCount returns how many reservations have had to wait.
+func (a *Account) GetWaitCount() uint64 { return a.Calls.waitCount.Load() + a.Streams.waitCount.Load() }
+
+// GetHeldBytes returns the sum of all reservations.
+func (a *Account) GetHeldBytes() int64 {
+	return a.Small.getHeldBytes() + a.Calls.getHeldBytes() + a.Streams.getHeldBytes()
+}
+
+// GetMaxCallBytes returns the size of the largest HTTP or gRPC request that the node has memory for.
+func (a *Account) GetMaxCallBytes() int64 { return min(2*a.Calls.capacity, wire.MaxMessageBytes) }
+
+// Owner is the unit of fairness. The zero value is the cluster itself, or a caller whose tenant is not known yet.
+type Owner struct {
+	TenantID uint64
+	// TenantName is set instead for an HTTP or gRPC caller that may address any tenant.
+	TenantName string
+	// TokenID is set instead for a token without a tenant, other than an administrator's.
+	TokenID uint64
+	Class   Class
+}
+
+// Class separates the uses of memory that must not displace an owner's requests.
+type Class uint8
+
+const (
+	// Requests and their responses are the default.
+	Requests Class = iota
+	// Overhead is the goroutines of batches, and the goroutines and buffers of waiting requests.
+	Overhead
+	// OpenStreams never have to end, as a health watch does not.
+	OpenStreams
+	// Public calls need no token.
+	Public
+	// TokenLookups wait while the node looks for their token in the catalog.
+	TokenLookups
+	// oversized requests exceed what one reservation is charged. They all have this one owner, and so run one at a time.
+	oversized
+)
+
+// WithClass returns the owner of o's memory in class.
+func (o Owner) WithClass(class Class) Owner {
+	o.Class = class
+	return o
+}

@@ -1,0 +1,228 @@
+package admission
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftproof/driftproof/internal/base/task"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const testCapacity = 16 << 20
+
+// fillShare adds reservations of byteCount until one is refused, and returns their sum.
+func fillShare(queue *Queue, tenantID uint64, connection any, byteCount int64) (heldBytes int64) {
+	for new(queue.NewReservation(Owner{TenantID: tenantID}, connection)).TryResize(byteCount) {
+		heldBytes += byteCount
+	}
+	return heldBytes
+}
+
+func TestEachOwnerLeavesAsMuchAsItHolds(t *testing.T) {
+	queue := NewQueue(testCapacity)
+	for tenantID := range uint64(5) {
+		require.EqualValues(t, testCapacity>>(tenantID+1), fillShare(queue, tenantID, nil, 1<<10))
+	}
+}
+
+func TestLargestRequestFitsBesideAnyOneOwner(t *testing.T) {
+	for _, byteCount := range []int64{1 << 10, 3 << 20, testCapacity / 2} {
+		queue := NewQueue(testCapacity)
+		fillShare(queue, 1, nil, byteCount)
+		require.True(t, new(queue.NewReservation(Owner{TenantID: 2}, nil)).TryResize(10*testCapacity), "beside reservations of %d bytes", byteCount)
+	}
+}
+
+func TestSlowConnectionsLeaveRoomToAFastOneOfTheirOwner(t *testing.T) {
+	const connectionCount, responseBytes = 32, 16 << 10
+	queue := NewQueue(testCapacity)
+	for isGrowing := true; isGrowing; {
+		isGrowing = false
+		for connection := range connectionCount {
+			isGrowing = new(queue.NewReservation(Owner{TenantID: 1}, connection)).TryResize(responseBytes) || isGrowing
+		}
+	}
+	require.GreaterOrEqual(t, fillShare(queue, 1, "fast", 4<<10), int64(64<<10))
+	require.GreaterOrEqual(t, fillShare(queue, 2, "other", 4<<10), int64(2<<20))
+}
+
+// flood is one tenant's callers, each of which holds byteCount for a millisecond and then asks again.
+type flood struct{ callerCount, byteCount int64 }
+
+func measureAdmittedBytes(t *testing.T, floods ...flood) []int64 {
+	queue, admittedBytes := NewQueue(testCapacity), make([]int64, len(floods))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	var callers sync.WaitGroup
+	for tenantID, flood := range floods {
+		for range flood.callerCount {
+			callers.Go(func() {
+				for memory := queue.NewReservation(Owner{TenantID: uint64(tenantID)}, nil); ctx.Err() == nil && memory.Acquire(ctx, nil, flood.byteCount, time.Minute) == nil; memory.Release() {
+					atomic.AddInt64(&admittedBytes[tenantID], flood.byteCount)
+					time.Sleep(time.Millisecond + rand.N(time.Microsecond))
+				}
+			})
+		}
+	}
+	callers.Wait()
+	require.Zero(t, queue.heldBytes)
+	require.Empty(t, queue.shares)
+	return admittedBytes
+}
+
+func TestWaitingOwnersGetEqualBytes(t *testing.T) {
+	for name, floods := range map[string][]flood{
+		"unequal caller counts": {{200, 1 << 20}, {10, 1 << 20}},
+		"unequal sizes":         {{4, 8 << 20}, {4, 8 << 20}, {4, 8 << 20}, {50, 4 << 20}, {50, 4 << 20}, {50, 4 << 20}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			admittedBytes := measureAdmittedBytes(t, floods...)
+			for _, byteCount := range admittedBytes {
+				require.InEpsilon(t, admittedBytes[0], byteCount, 0.25, "%s: %d", name, admittedBytes)
+			}
+		})
+	}
+}
+
+func TestOwnerThatWaitsForItsOwnBytesDelaysNobody(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue := NewQueue(testCapacity)
+		fillShare(queue, 1, nil, 1<<20)
+		wait := new(queue.NewReservation(Owner{TenantID: 1}, nil)).Enqueue(nil, 1<<20, 5*time.Second)
+		other := queue.NewReservation(Owner{TenantID: 2}, nil)
+		require.True(t, other.TryResize(testCapacity/2))
+		require.False(t, other.IsNeeded())
+		startedAt := time.Now()
+		require.Equal(t, wire.Code_CODE_OVERLOADED, wire.CodeOf(wait(t.Context())))
+		require.Equal(t, 4500*time.Millisecond, time.Since(startedAt))
+	})
+}
+
+func TestRequestIsRefusedAtOnceBehindAStandingQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue := NewQueue(testCapacity)
+		fillShare(queue, 0, nil, 1<<20)
+		new(queue.NewReservation(Owner{}, nil)).Enqueue(nil, 1<<20, time.Minute)
+		time.Sleep(3 * time.Second)
+		for timeout, expectedWait := range map[time.Duration]time.Duration{5 * time.Second: 0, 20 * time.Second: 18 * time.Second} {
+			startedAt := time.Now()
+			require.Error(t, new(queue.NewReservation(Owner{}, nil)).Acquire(t.Context(), nil, 1<<20, timeout))
+			require.Equal(t, expectedWait, time.Since(startedAt))
+		}
+	})
+}
+
+func TestOversizedRequestsOfAllOwnersRunOneAtATime(t *testing.T) {
+	queue := NewQueue(testCapacity)
+	tryRequest := func(tenantID uint64, requestBytes int64) bool {
+		memory, byteCount := queue.NewRequestReservation(Owner{TenantID: tenantID}, requestBytes)
+		return memory.TryResize(byteCount)
+	}
+	require.True(t, tryRequest(1, testCapacity))
+	require.False(t, tryRequest(2, testCapacity))
+	require.True(t, tryRequest(2, 4<<20))
+}
+
+// tryUpload transfers requestBytes at a constant rate within duration, and reports whether it was neither refused nor aborted.
+func tryUpload(ctx context.Context, queue *Queue, tenantID uint64, requestBytes int64, duration time.Duration) bool {
+	memory, byteCount := queue.NewRequestReservation(Owner{TenantID: tenantID}, requestBytes)
+	if memory.Acquire(ctx, nil, byteCount, 10*time.Second) != nil {
+		return false
+	}
+	defer memory.Release()
+	ctx, abort := context.WithCancel(ctx)
+	defer abort()
+	startedAt := time.Now()
+	countBytes := func() int64 {
+		return int64(float64(requestBytes) * time.Since(startedAt).Seconds() / duration.Seconds())
+	}
+	defer WatchTransfer(countBytes, memory.IsNeeded, abort)()
+	return task.System{}.Sleep(ctx, duration) == nil
+}
+
+func TestSlowTransfersAboveTheCapacityComplete(t *testing.T) {
+	for _, test := range []struct {
+		clientCount  uint64
+		requestBytes int64
+		duration     time.Duration
+	}{
+		{16, 4 << 20, 10 * time.Second}, {4, 4 << 20, 90 * time.Second}, {12, testCapacity / 2, 10 * time.Second},
+		{2, testCapacity / 2, 90 * time.Second}, {3, 2 * testCapacity, 5 * time.Minute},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			queue := NewQueue(testCapacity)
+			ctx, cancel := context.WithTimeout(t.Context(), time.Duration(test.clientCount)*(test.duration+time.Second))
+			defer cancel()
+			var clients sync.WaitGroup
+			for tenantID := range test.clientCount {
+				clients.Go(func() {
+					for !tryUpload(ctx, queue, tenantID, test.requestBytes, test.duration) && assert.NoError(t, ctx.Err(), "%+v", test) {
+						time.Sleep(100 * time.Millisecond)
+					}
+				})
+			}
+			clients.Wait()
+			require.Zero(t, queue.heldBytes)
+		})
+	}
+}
+
+func TestStalledTransferEndsSoonerIfItsMemoryIsNeeded(t *testing.T) {
+	for waiterID, expected := range map[uint64]time.Duration{1: stallTimeout, 2: maxStallTimeout} {
+		synctest.Test(t, func(t *testing.T) {
+			queue, startedAt := NewQueue(testCapacity), time.Now()
+			go func() {
+				time.Sleep(time.Millisecond)
+				assert.True(t, tryUpload(t.Context(), queue, waiterID, 4<<20, time.Millisecond))
+			}()
+			require.False(t, tryUpload(t.Context(), queue, 1, 4<<20, 24*time.Hour))
+			require.Equal(t, expected, time.Since(startedAt))
+			time.Sleep(time.Second)
+		})
+	}
+}
+
+func TestFastBatchIsAdmittedAfterAStalledUploadOfItsTenant(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue := NewQueue(testCapacity)
+		require.False(t, tryUpload(t.Context(), queue, 1, testCapacity/2, 24*time.Hour))
+		go tryUpload(t.Context(), queue, 2, testCapacity/2, 30*time.Second)
+		time.Sleep(5 * time.Second)
+		require.True(t, tryUpload(t.Context(), queue, 1, testCapacity/2, time.Millisecond))
+	})
+}
+
+func TestRandomReservationsStayWithinTheCapacity(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue := NewQueue(testCapacity)
+		var callers sync.WaitGroup
+		for seed := range uint64(50) {
+			callers.Go(func() {
+				random := rand.New(rand.NewPCG(seed, 0))
+				for range 200 {
+					memory := queue.NewReservation(Owner{TenantID: random.Uint64N(5)}, random.IntN(3))
+					if memory.Acquire(t.Context(), random.IntN(3), 1+random.Int64N(testCapacity>>random.IntN(8)), time.Duration(random.IntN(50))*time.Millisecond) == nil {
+						memory.TryResize(random.Int64N(testCapacity >> random.IntN(8)))
+						assert.LessOrEqual(t, queue.getHeldBytes(), int64(testCapacity))
+						time.Sleep(time.Millisecond)
+					}
+					memory.Release()
+				}
+			})
+		}
+		callers.Wait()
+		require.Zero(t, queue.heldBytes)
+		require.Empty(t, queue.shares)
+		require.Empty(t, queue.waitingShares)
+		require.Empty(t, queue.connectionBytes)
+		require.False(t, queue.isBlocked)
+	})
+}

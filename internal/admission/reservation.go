@@ -1,0 +1,114 @@
+package admission
+
+import (
+	"context"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// Reservation is an owner's hold on the bytes of one request or response. The zero value holds none, and can only be released.
+// Its methods are safe for concurrent use. It may be moved by a copy, except while it waits.
+type Reservation struct {
+	queue      *Queue
+	owner      Owner
+	connection any
+	// byteCount is guarded by queue.mutex.
+	byteCount int64
+}
+
+// NewReservation returns an empty reservation. connection is comparable. Unless it is nil, the rule for owners
+// also applies to it among the connections of owner, so that slow ones leave room for a fast one.
+func (q *Queue) NewReservation(owner Owner, connection any) Reservation {
+	return Reservation{queue: q, owner: owner, connection: connection}
+}
+
+// NewRequestReservation returns an empty reservation for a large request of requestBytes, and the bytes that it needs.
+func (q *Queue) NewRequestReservation(owner Owner, requestBytes int64) (_ Reservation, byteCount int64) {
+	if requestBytes > max(q.getMaxCharge(), MinCapacity/4) {
+		owner = Owner{Class: oversized}
+	}
+	return q.NewReservation(owner, nil), requestWeight * requestBytes
+}
+
+// TryResize reports whether r now holds byteCount bytes. It never waits, passes no waiter, and always succeeds in shrinking.
+func (r *Reservation) TryResize(byteCount int64) bool {
+	q := r.queue
+	byteCount = min(byteCount, q.getMaxCharge())
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if byteCount == r.byteCount {
+		return true
+	}
+	s := q.openShare(r.owner)
+	defer q.closeShare(s)
+	if byteCount > r.byteCount {
+		return q.tryGrow(s, r, byteCount)
+	}
+	q.setBytes(s, r, byteCount)
+	q.admitWaiters()
+	return true
+}
+
+// Release may be called again, and on nil.
+func (r *Reservation) Release() {
+	if r != nil && r.queue != nil {
+		r.TryResize(0)
+	}
+}
+
+// Acquire is Enqueue and its wait.
+func (r *Reservation) Acquire(ctx context.Context, connection any, byteCount int64, timeout time.Duration) error {
+	return r.Enqueue(connection, byteCount, timeout)(ctx)
+}
+
+// Enqueue asks for byteCount bytes for a request on connection that has timeout left. r must be empty, because holders that wait could deadlock.
+// The caller calls wait once. It fails with CODE_OVERLOADED when ctx is done, or in time to leave a tenth of timeout for the execution.
+func (r *Reservation) Enqueue(connection any, byteCount int64, timeout time.Duration) (wait func(ctx context.Context) error) {
+	q := r.queue
+	added := &waiter{reservation: r, connection: connection, byteCount: min(byteCount, q.getMaxCharge()), arrivedAt: time.Now(), admitted: make(chan struct{})}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	s := q.openShare(r.owner)
+	defer q.closeShare(s)
+	switch {
+	case q.tryGrow(s, r, added.byteCount):
+		return func(context.Context) error { return nil }
+	// In a standing queue each request would be admitted just before its timeout, and then miss it.
+	case len(s.waiters) > 0 && added.arrivedAt.Sub(s.waiters[0].arrivedAt) > timeout/2:
+		return func(context.Context) error { return r.DescribeShortage(byteCount) }
+	}
+	q.waitCount.Add(1)
+	q.addWaiter(s, added)
+	q.admitWaiters()
+	return func(ctx context.Context) error {
+		ctx, cancel := context.WithDeadline(ctx, added.arrivedAt.Add(timeout-timeout/10))
+		defer cancel()
+		select {
+		case <-added.admitted:
+		case <-ctx.Done():
+			if q.cancelWaiter(s, added) {
+				return r.DescribeShortage(byteCount)
+			}
+		}
+		return nil
+	}
+}
+
+// DescribeShortage returns the error for byteCount bytes that were not available.
+func (r *Reservation) DescribeShortage(byteCount int64) error {
+	return wire.Errorf(wire.Code_CODE_OVERLOADED,
+		"no memory for %d more bytes; this node's --memory gives such requests and responses %d bytes, and one tenant at most half", byteCount, r.queue.capacity)
+}
+
+// IsNeeded reports whether r has kept a request from being admitted within stallTimeout: one of its owner, or of an owner that held nothing.
+func (r *Reservation) IsNeeded() bool {
+	q := r.queue
+	if q == nil {
+		return false
+	}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	s := q.shares[r.owner]
+	return r.byteCount > 0 && (q.isBlocked || len(s.waiters) > 0 || time.Since(s.refusedAt) < stallTimeout || time.Since(q.exhaustedAt) < stallTimeout)
+}

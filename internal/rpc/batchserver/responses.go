@@ -1,0 +1,157 @@
+package batchserver
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/admission"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// sendStatus takes a response without data.
+func (s *serverStream) sendStatus(response *wire.Response) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.outbox.addStatus(response)
+	s.writer.ScheduleWrite()
+}
+
+// sendKeepalive shows the client's watchdog that the node is alive.
+func (s *serverStream) sendKeepalive() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.hasReceived = true; s.outbox.isEmpty() {
+		s.outbox.addStatus(&wire.Response{})
+		s.writer.ScheduleWrite()
+	}
+}
+
+// finishRequest sends response, or defers its read. It takes over memory, which is nil unless the read is a repeat.
+func (s *serverStream) finishRequest(batch *activeBatch, response *wire.Response, memory *admission.Reservation) {
+	s.mutex.Lock()
+	isFirst := s.outbox.isEmpty()
+	if !s.enqueueResponse(batch, response, memory) {
+		s.mutex.Unlock()
+		return
+	}
+	s.updateWatch()
+	s.activeCount--
+	batch.unansweredCount--
+	if batch.unansweredCount == 0 {
+		s.activeBytes -= batch.size
+		batch.memory.Release()
+	}
+	isLast := s.activeCount == 0
+	s.mutex.Unlock()
+	if isFirst && isLast && len(response.Items) == 0 { // No other response can join it, and it is not a page.
+		s.writer.WriteNow()
+	} else if isFirst {
+		s.writer.ScheduleWrite()
+	}
+}
+
+// enqueueResponse returns false if it has deferred the read instead. It requires s.mutex.
+func (s *serverStream) enqueueResponse(batch *activeBatch, response *wire.Response, memory *admission.Reservation) bool {
+	queued := newQueuedResponse(response)
+	if s.isClosed || s.outbox.tryAddExpress(queued) {
+		memory.Release()
+		return true
+	}
+	var read *wire.Request
+	if index := slices.IndexFunc(batch.reads, func(request *wire.Request) bool { return request.Id == response.Id }); index >= 0 {
+		read = batch.reads[index]
+	}
+	owner := s.getOwner(read.GetTenantId())
+	switch queued.memory = s.reserveResponse(owner, int64(queued.cost), memory); {
+	case queued.memory == nil && read != nil:
+		err := s.deferRead(batch, read, owner, int64(queued.cost))
+		if err == nil {
+			return false
+		}
+		s.outbox.addStatus(wire.ErrorResponse(err).WithID(response.Id))
+	case queued.memory == nil && s.outbox.unchargedBytes > s.limits.dropBytes:
+		s.outbox.addStatus(wire.Refusef(wire.Code_CODE_OUTCOME_UNKNOWN,
+			"the response was dropped: the stream has %d unsent bytes; the limit is %d", s.outbox.unchargedBytes, s.limits.dropBytes).WithID(response.Id))
+	default:
+		s.outbox.addToLane(owner, queued)
+	}
+	return true
+}
+
+// reserveResponse returns the memory for a response of cost bytes, or nil. It takes over reserved, which may be nil.
+func (s *serverStream) reserveResponse(owner admission.Owner, cost int64, reserved *admission.Reservation) *admission.Reservation {
+	if reserved == nil {
+		reserved = new(s.account.Small.NewReservation(owner, s))
+		if cost <= admission.SmallBytes && reserved.TryResize(cost) {
+			return reserved
+		}
+		*reserved = s.account.Streams.NewReservation(owner, nil)
+	}
+	if !reserved.TryResize(cost) {
+		reserved.Release()
+		return nil
+	}
+	return reserved
+}
+
+// deferRead repeats read once byteCount bytes are reserved. The size of a result is unknown before
+// the read, and the largest one for each read would allow only a few at once. It requires s.mutex.
+func (s *serverStream) deferRead(batch *activeBatch, read *wire.Request, owner admission.Owner, byteCount int64) error {
+	if batch.deferredAt.IsZero() {
+		batch.deferredAt = time.Now()
+	}
+	memory, timeout := s.account.Streams.NewReservation(owner, nil), cmp.Or(read.GetTimeout(), wire.DefaultTimeout)-time.Since(batch.deferredAt)
+	return s.startWait(s.writer.Context(), owner, &memory, byteCount, timeout, func(err error) {
+		if err != nil {
+			s.finishRequest(batch, wire.ErrorResponse(err).WithID(read.Id), nil)
+			return
+		}
+		s.submit([]*wire.Request{read}, func(response *wire.Response) { s.finishRequest(batch, response, &memory) })
+	})
+}
+
+// takeResponses is the stream's framing.Source.
+func (s *serverStream) takeResponses(buffer []byte) (extended []byte, hasMore bool) {
+	s.mutex.Lock()
+	if !s.hasCapacity() {
+		select {
+		case s.receiverSignal <- struct{}{}:
+		default:
+		}
+	}
+	s.outbox.selectNextWrite()
+	s.updateWatch()
+	if hasMore = !s.outbox.isEmpty(); hasMore {
+		s.hasReceived = true // The client is reading a backlog, during which awaitCapacity may block its pings.
+	}
+	hasMore = hasMore || s.stopWatch != nil // The next call releases the memory.
+	s.mutex.Unlock()
+	return s.outbox.nextWrite.appendFrames(buffer), hasMore
+}
+
+// updateWatch starts or stops the check for a client that holds memory and does not read. It requires s.mutex.
+func (s *serverStream) updateWatch() {
+	switch holdsMemory := s.outbox.holdsMemory(); {
+	case holdsMemory && s.stopWatch == nil:
+		s.stopWatch = admission.WatchTransfer(s.outbox.sentBytes.Load, s.isMemoryNeeded, s.writer.Close)
+	case !holdsMemory && s.stopWatch != nil:
+		s.stopWatch()
+		s.stopWatch = nil
+	}
+}
+
+func (s *serverStream) isMemoryNeeded() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.ContainsFunc(s.outbox.listReservations(), (*admission.Reservation).IsNeeded)
+}
+
+// releaseMemory drops the unsent responses of a stream that has ended, and all later ones.
+func (s *serverStream) releaseMemory() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isClosed = true
+	s.outbox.dropResponses()
+	s.updateWatch()
+}
