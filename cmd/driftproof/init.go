@@ -21,7 +21,7 @@ func newInitCommand() *cobra.Command {
 		Use:   "init",
 		Short: "Create a cluster from running, uninitialized nodes",
 		Long: "Create a cluster from the uninitialized nodes that one endpoint can find through --join addresses.\n" +
-			"Run it once. Nodes that start later join by themselves. Secured nodes require --cert-dir.",
+			"It needs one node or at least three. Run it once. Nodes that start later join by themselves. Secured nodes require --cert-dir.",
 		Example: "  driftproof init --endpoints 10.0.0.1:7400 --nodes 3 --shards 16",
 		Args:    cobra.NoArgs,
 	}
@@ -80,7 +80,7 @@ func formatInitResponse(response *wire.InitResponse) string {
 		response.ClusterId, len(response.Nodes), len(zones), response.ShardCount)
 	switch {
 	case len(response.Nodes) < 3:
-		text += "Warning: with fewer than 3 nodes, the cluster does not survive the loss of one.\n"
+		text += "Warning: until the cluster has 3 nodes, it does not survive the loss of this one.\n"
 	case len(zones) < 3:
 		text += "Warning: with fewer than 3 zones, the cluster does not survive the loss of one.\n"
 	}

@@ -53,6 +53,8 @@ func newNodeCommand() *cobra.Command {
 	flags.StringVar(&config.HTTPAddress, "http", "", "HTTP address (default: --listen with the next port)")
 	flags.StringVar(&config.Zone, "zone", node.DefaultZone, "failure domain; a shard's replicas go to different zones")
 	flags.StringSliceVar(&config.Seeds, "join", nil, "comma-separated gRPC addresses of a few nodes, which may include this one")
+	flags.BoolVar(&config.IsSourceGone, "source-is-gone", false,
+		"start a shard's only replica at a new address without 'node move'; no other copy of the directory may ever start")
 	flags.DurationVar(&config.Retention, "retention", node.DefaultRetention,
 		"how long old versions stay readable in a new cluster; later, use 'cluster set-retention'")
 	flags.DurationVar(&config.GCInterval, "gc-interval", node.DefaultGCInterval, "how often the garbage-collection watermark advances")
@@ -72,6 +74,7 @@ func newNodeCommand() *cobra.Command {
 	flags.BoolVar(&config.Insecure, "insecure", false, "allow listening beyond loopback without encryption or authentication")
 	flags.StringVar(&logFormat, "log-format", "json", "json or text")
 	flags.StringVar(&logLevel, "log-level", "info", "debug, info, warn or error")
+	command.AddCommand(newNodeMoveCommand())
 	return command
 }
 

@@ -66,6 +66,7 @@ type Config struct {
 	Zone          string
 	DataDirectory string
 	Seeds         []string
+	IsSourceGone  bool
 	// CertDirectory is empty on an unsecured node.
 	CertDirectory string
 

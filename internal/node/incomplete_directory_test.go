@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/internal/tools/localcluster"
+	"github.com/driftproof/driftproof/internal/tools/localcluster/clustertest"
 )
 
 func listFiles(t *testing.T, directory string, patterns ...string) (paths []string) {
@@ -64,7 +65,10 @@ func TestIncompleteStorageIsRefusedAndKept(t *testing.T) {
 func TestSoleVoterRefusesOlderDisk(t *testing.T) {
 	for name, nodeCount := range map[string]int{"standalone": 1, "two nodes": 2} {
 		t.Run(name, func(t *testing.T) {
-			f := startConfiguredFixture(t, localcluster.Config{NodeCount: nodeCount})
+			f := startConfiguredFixture(t, localcluster.Config{NodeCount: 1})
+			if nodeCount > 1 {
+				clustertest.AddSecondNode(t, f.Cluster)
+			}
 			node, oldCopy, currentCopy := f.Nodes[0], filepath.Join(t.TempDir(), "old"), filepath.Join(t.TempDir(), "current")
 			require.NoError(t, node.CopyData(oldCopy))
 			oldKeys := slices.Clone(f.keys)
@@ -79,12 +83,9 @@ func TestSoleVoterRefusesOlderDisk(t *testing.T) {
 			require.NoError(t, node.RestoreData(currentCopy))
 			require.NoError(t, node.Restart())
 			f.checkAndWrite(node)
-			if nodeCount > 1 {
-				return
-			}
 
 			require.NoError(t, node.RestoreData(oldCopy))
-			require.NoError(t, os.Remove(regexp.MustCompile(`by deleting (\S+\.v1)`).FindStringSubmatch(output)[1]))
+			require.NoError(t, os.Remove(regexp.MustCompile(`delete (\S+\.v1)`).FindStringSubmatch(output)[1]))
 			require.NoError(t, node.Restart())
 			f.keys = oldKeys
 			f.checkAndWrite(node)

@@ -142,6 +142,7 @@ func (p *process) makeCoreConfig(pool *batchconn.Pool, bootDirectory string) cor
 		HTTPAddress:       p.endpoints.httpAdvertised,
 		Zone:              p.config.Zone,
 		Seeds:             p.config.Seeds,
+		IsSourceGone:      p.config.IsSourceGone,
 		BuildName:         p.config.BuildName,
 		Retention:         p.config.Retention,
 		GCInterval:        p.config.GCInterval,

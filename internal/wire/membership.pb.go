@@ -42,6 +42,12 @@ type Identity struct {
 	IsQuarantinePending bool `protobuf:"varint,8,opt,name=is_quarantine_pending,json=isQuarantinePending,proto3" json:"is_quarantine_pending,omitempty"`
 	// The last addresses that this data directory has moved away from, oldest first (S10).
 	FormerAddresses []string `protobuf:"bytes,11,rep,name=former_addresses,json=formerAddresses,proto3" json:"former_addresses,omitempty"`
+	// The address at which the store was last opened, or to which the directory has been moved since (S11). Empty if that is unknown.
+	Address string `protobuf:"bytes,12,opt,name=address,proto3" json:"address,omitempty"`
+	// The directory has been moved, and has not yet been opened at address.
+	IsMovePending bool `protobuf:"varint,13,opt,name=is_move_pending,json=isMovePending,proto3" json:"is_move_pending,omitempty"`
+	// The addresses that have called the uninitialized node from Init.
+	Initiators []string `protobuf:"bytes,14,rep,name=initiators,proto3" json:"initiators,omitempty"`
 	// Stored no later than node_id, except by a build of cluster version 1.
 	ClusterVersion *ClusterVersion `protobuf:"bytes,70,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -141,115 +147,30 @@ func (x *Identity) GetFormerAddresses() []string {
 	return nil
 }
 
-func (x *Identity) GetClusterVersion() *ClusterVersion {
+func (x *Identity) GetAddress() string {
 	if x != nil {
-		return x.ClusterVersion
-	}
-	return nil
-}
-
-// AcceptedMoves is a node's durable record of the address and last known sync of its peer in a cluster of two, whose nodes exchange no frames (S10).
-type AcceptedMoves struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId     string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	Moves         []*AcceptedMove        `protobuf:"bytes,2,rep,name=moves,proto3" json:"moves,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *AcceptedMoves) Reset() {
-	*x = AcceptedMoves{}
-	mi := &file_internal_wire_membership_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *AcceptedMoves) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*AcceptedMoves) ProtoMessage() {}
-
-func (x *AcceptedMoves) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_membership_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use AcceptedMoves.ProtoReflect.Descriptor instead.
-func (*AcceptedMoves) Descriptor() ([]byte, []int) {
-	return file_internal_wire_membership_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *AcceptedMoves) GetClusterId() string {
-	if x != nil {
-		return x.ClusterId
+		return x.Address
 	}
 	return ""
 }
 
-func (x *AcceptedMoves) GetMoves() []*AcceptedMove {
+func (x *Identity) GetIsMovePending() bool {
 	if x != nil {
-		return x.Moves
+		return x.IsMovePending
+	}
+	return false
+}
+
+func (x *Identity) GetInitiators() []string {
+	if x != nil {
+		return x.Initiators
 	}
 	return nil
 }
 
-type AcceptedMove struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Node  *Node                  `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	// The last sync that the node has announced from that address.
-	Witness       *Witness `protobuf:"bytes,2,opt,name=witness,proto3" json:"witness,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *AcceptedMove) Reset() {
-	*x = AcceptedMove{}
-	mi := &file_internal_wire_membership_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *AcceptedMove) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*AcceptedMove) ProtoMessage() {}
-
-func (x *AcceptedMove) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_membership_proto_msgTypes[2]
+func (x *Identity) GetClusterVersion() *ClusterVersion {
 	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use AcceptedMove.ProtoReflect.Descriptor instead.
-func (*AcceptedMove) Descriptor() ([]byte, []int) {
-	return file_internal_wire_membership_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *AcceptedMove) GetNode() *Node {
-	if x != nil {
-		return x.Node
-	}
-	return nil
-}
-
-func (x *AcceptedMove) GetWitness() *Witness {
-	if x != nil {
-		return x.Witness
+		return x.ClusterVersion
 	}
 	return nil
 }
@@ -276,7 +197,7 @@ type Announcement struct {
 	LostNodeIds []uint64 `protobuf:"varint,80,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`
 	// The sender's runs and witnesses, while its store is open. Unset by a build below cluster version 3.
 	PeerRecord *PeerRecord `protobuf:"bytes,81,opt,name=peer_record,json=peerRecord,proto3" json:"peer_record,omitempty"`
-	// In an uninitialized node's response to an initializing one: the addresses of all nodes that have called it from Init.
+	// In an uninitialized node's response to an initializing one: its Identity.initiators.
 	Initiators []string `protobuf:"bytes,82,rep,name=initiators,proto3" json:"initiators,omitempty"`
 	// The sender's record. Unset by a build below cluster version 3.
 	AbsentNodes   *AbsentNodes `protobuf:"bytes,83,opt,name=absent_nodes,json=absentNodes,proto3" json:"absent_nodes,omitempty"`
@@ -286,7 +207,7 @@ type Announcement struct {
 
 func (x *Announcement) Reset() {
 	*x = Announcement{}
-	mi := &file_internal_wire_membership_proto_msgTypes[3]
+	mi := &file_internal_wire_membership_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -298,7 +219,7 @@ func (x *Announcement) String() string {
 func (*Announcement) ProtoMessage() {}
 
 func (x *Announcement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_membership_proto_msgTypes[3]
+	mi := &file_internal_wire_membership_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -311,7 +232,7 @@ func (x *Announcement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Announcement.ProtoReflect.Descriptor instead.
 func (*Announcement) Descriptor() ([]byte, []int) {
-	return file_internal_wire_membership_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_membership_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Announcement) GetMinimumVersion() uint32 {
@@ -411,7 +332,7 @@ type InitRequest struct {
 
 func (x *InitRequest) Reset() {
 	*x = InitRequest{}
-	mi := &file_internal_wire_membership_proto_msgTypes[4]
+	mi := &file_internal_wire_membership_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -423,7 +344,7 @@ func (x *InitRequest) String() string {
 func (*InitRequest) ProtoMessage() {}
 
 func (x *InitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_membership_proto_msgTypes[4]
+	mi := &file_internal_wire_membership_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -436,7 +357,7 @@ func (x *InitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitRequest.ProtoReflect.Descriptor instead.
 func (*InitRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_membership_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_membership_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *InitRequest) GetShardCount() uint32 {
@@ -475,7 +396,7 @@ type InitResponse struct {
 
 func (x *InitResponse) Reset() {
 	*x = InitResponse{}
-	mi := &file_internal_wire_membership_proto_msgTypes[5]
+	mi := &file_internal_wire_membership_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -487,7 +408,7 @@ func (x *InitResponse) String() string {
 func (*InitResponse) ProtoMessage() {}
 
 func (x *InitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_membership_proto_msgTypes[5]
+	mi := &file_internal_wire_membership_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -500,7 +421,7 @@ func (x *InitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitResponse.ProtoReflect.Descriptor instead.
 func (*InitResponse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_membership_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_membership_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *InitResponse) GetCode() Code {
@@ -542,7 +463,7 @@ var File_internal_wire_membership_proto protoreflect.FileDescriptor
 
 const file_internal_wire_membership_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/wire/membership.proto\x12\x16driftproof.internal.v1\x1a\x1binternal/wire/control.proto\x1a\x1cinternal/wire/recovery.proto\x1a\x1binternal/wire/request.proto\x1a\x1binternal/wire/restart.proto\x1a\x19internal/wire/store.proto\x1a\x1binternal/wire/version.proto\"\xcc\x03\n" +
+	"\x1einternal/wire/membership.proto\x12\x16driftproof.internal.v1\x1a\x1binternal/wire/control.proto\x1a\x1cinternal/wire/recovery.proto\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/store.proto\x1a\x1binternal/wire/version.proto\"\xae\x04\n" +
 	"\bIdentity\x12\x1d\n" +
 	"\n" +
 	"disk_token\x18\x01 \x01(\tR\tdiskToken\x12\x1f\n" +
@@ -556,17 +477,15 @@ const file_internal_wire_membership_proto_rawDesc = "" +
 	"hasStorage\x120\n" +
 	"\x14quarantined_node_ids\x18\a \x03(\x04R\x12quarantinedNodeIds\x122\n" +
 	"\x15is_quarantine_pending\x18\b \x01(\bR\x13isQuarantinePending\x12)\n" +
-	"\x10former_addresses\x18\v \x03(\tR\x0fformerAddresses\x12O\n" +
+	"\x10former_addresses\x18\v \x03(\tR\x0fformerAddresses\x12\x18\n" +
+	"\aaddress\x18\f \x01(\tR\aaddress\x12&\n" +
+	"\x0fis_move_pending\x18\r \x01(\bR\risMovePending\x12\x1e\n" +
+	"\n" +
+	"initiators\x18\x0e \x03(\tR\n" +
+	"initiators\x12O\n" +
 	"\x0fcluster_version\x18F \x01(\v2&.driftproof.internal.v1.ClusterVersionR\x0eclusterVersionJ\x04\b\t\x10\n" +
 	"J\x04\b\n" +
-	"\x10\v\"j\n" +
-	"\rAcceptedMoves\x12\x1d\n" +
-	"\n" +
-	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12:\n" +
-	"\x05moves\x18\x02 \x03(\v2$.driftproof.internal.v1.AcceptedMoveR\x05moves\"{\n" +
-	"\fAcceptedMove\x120\n" +
-	"\x04node\x18\x01 \x01(\v2\x1c.driftproof.internal.v1.NodeR\x04node\x129\n" +
-	"\awitness\x18\x02 \x01(\v2\x1f.driftproof.internal.v1.WitnessR\awitness\"\xb0\x04\n" +
+	"\x10\v\"\xb0\x04\n" +
 	"\fAnnouncement\x12'\n" +
 	"\x0fminimum_version\x18\x01 \x01(\rR\x0eminimumVersion\x124\n" +
 	"\x06sender\x18\x02 \x01(\v2\x1c.driftproof.internal.v1.NodeR\x06sender\x12\x1d\n" +
@@ -617,44 +536,38 @@ func file_internal_wire_membership_proto_rawDescGZIP() []byte {
 	return file_internal_wire_membership_proto_rawDescData
 }
 
-var file_internal_wire_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_wire_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_wire_membership_proto_goTypes = []any{
 	(*Identity)(nil),       // 0: driftproof.internal.v1.Identity
-	(*AcceptedMoves)(nil),  // 1: driftproof.internal.v1.AcceptedMoves
-	(*AcceptedMove)(nil),   // 2: driftproof.internal.v1.AcceptedMove
-	(*Announcement)(nil),   // 3: driftproof.internal.v1.Announcement
-	(*InitRequest)(nil),    // 4: driftproof.internal.v1.InitRequest
-	(*InitResponse)(nil),   // 5: driftproof.internal.v1.InitResponse
-	(*BootstrapPlan)(nil),  // 6: driftproof.internal.v1.BootstrapPlan
-	(*ClusterVersion)(nil), // 7: driftproof.internal.v1.ClusterVersion
-	(*Node)(nil),           // 8: driftproof.internal.v1.Node
-	(*Witness)(nil),        // 9: driftproof.internal.v1.Witness
-	(*PeerRecord)(nil),     // 10: driftproof.internal.v1.PeerRecord
-	(*AbsentNodes)(nil),    // 11: driftproof.internal.v1.AbsentNodes
-	(Code)(0),              // 12: driftproof.internal.v1.Code
+	(*Announcement)(nil),   // 1: driftproof.internal.v1.Announcement
+	(*InitRequest)(nil),    // 2: driftproof.internal.v1.InitRequest
+	(*InitResponse)(nil),   // 3: driftproof.internal.v1.InitResponse
+	(*BootstrapPlan)(nil),  // 4: driftproof.internal.v1.BootstrapPlan
+	(*ClusterVersion)(nil), // 5: driftproof.internal.v1.ClusterVersion
+	(*Node)(nil),           // 6: driftproof.internal.v1.Node
+	(*PeerRecord)(nil),     // 7: driftproof.internal.v1.PeerRecord
+	(*AbsentNodes)(nil),    // 8: driftproof.internal.v1.AbsentNodes
+	(Code)(0),              // 9: driftproof.internal.v1.Code
 }
 var file_internal_wire_membership_proto_depIdxs = []int32{
-	6,  // 0: driftproof.internal.v1.Identity.plan:type_name -> driftproof.internal.v1.BootstrapPlan
-	7,  // 1: driftproof.internal.v1.Identity.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
-	2,  // 2: driftproof.internal.v1.AcceptedMoves.moves:type_name -> driftproof.internal.v1.AcceptedMove
-	8,  // 3: driftproof.internal.v1.AcceptedMove.node:type_name -> driftproof.internal.v1.Node
-	9,  // 4: driftproof.internal.v1.AcceptedMove.witness:type_name -> driftproof.internal.v1.Witness
-	8,  // 5: driftproof.internal.v1.Announcement.sender:type_name -> driftproof.internal.v1.Node
-	8,  // 6: driftproof.internal.v1.Announcement.nodes:type_name -> driftproof.internal.v1.Node
-	6,  // 7: driftproof.internal.v1.Announcement.plan:type_name -> driftproof.internal.v1.BootstrapPlan
-	10, // 8: driftproof.internal.v1.Announcement.peer_record:type_name -> driftproof.internal.v1.PeerRecord
-	11, // 9: driftproof.internal.v1.Announcement.absent_nodes:type_name -> driftproof.internal.v1.AbsentNodes
-	12, // 10: driftproof.internal.v1.InitResponse.code:type_name -> driftproof.internal.v1.Code
-	8,  // 11: driftproof.internal.v1.InitResponse.nodes:type_name -> driftproof.internal.v1.Node
-	3,  // 12: driftproof.internal.v1.Membership.Exchange:input_type -> driftproof.internal.v1.Announcement
-	4,  // 13: driftproof.internal.v1.Membership.Init:input_type -> driftproof.internal.v1.InitRequest
-	3,  // 14: driftproof.internal.v1.Membership.Exchange:output_type -> driftproof.internal.v1.Announcement
-	5,  // 15: driftproof.internal.v1.Membership.Init:output_type -> driftproof.internal.v1.InitResponse
-	14, // [14:16] is the sub-list for method output_type
-	12, // [12:14] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	4,  // 0: driftproof.internal.v1.Identity.plan:type_name -> driftproof.internal.v1.BootstrapPlan
+	5,  // 1: driftproof.internal.v1.Identity.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
+	6,  // 2: driftproof.internal.v1.Announcement.sender:type_name -> driftproof.internal.v1.Node
+	6,  // 3: driftproof.internal.v1.Announcement.nodes:type_name -> driftproof.internal.v1.Node
+	4,  // 4: driftproof.internal.v1.Announcement.plan:type_name -> driftproof.internal.v1.BootstrapPlan
+	7,  // 5: driftproof.internal.v1.Announcement.peer_record:type_name -> driftproof.internal.v1.PeerRecord
+	8,  // 6: driftproof.internal.v1.Announcement.absent_nodes:type_name -> driftproof.internal.v1.AbsentNodes
+	9,  // 7: driftproof.internal.v1.InitResponse.code:type_name -> driftproof.internal.v1.Code
+	6,  // 8: driftproof.internal.v1.InitResponse.nodes:type_name -> driftproof.internal.v1.Node
+	1,  // 9: driftproof.internal.v1.Membership.Exchange:input_type -> driftproof.internal.v1.Announcement
+	2,  // 10: driftproof.internal.v1.Membership.Init:input_type -> driftproof.internal.v1.InitRequest
+	1,  // 11: driftproof.internal.v1.Membership.Exchange:output_type -> driftproof.internal.v1.Announcement
+	3,  // 12: driftproof.internal.v1.Membership.Init:output_type -> driftproof.internal.v1.InitResponse
+	11, // [11:13] is the sub-list for method output_type
+	9,  // [9:11] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_membership_proto_init() }
@@ -665,7 +578,6 @@ func file_internal_wire_membership_proto_init() {
 	file_internal_wire_control_proto_init()
 	file_internal_wire_recovery_proto_init()
 	file_internal_wire_request_proto_init()
-	file_internal_wire_restart_proto_init()
 	file_internal_wire_store_proto_init()
 	file_internal_wire_version_proto_init()
 	type x struct{}
@@ -674,7 +586,7 @@ func file_internal_wire_membership_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_membership_proto_rawDesc), len(file_internal_wire_membership_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

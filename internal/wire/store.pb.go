@@ -358,11 +358,9 @@ type PeerRecord struct {
 	// Set while the catalog may hold a checkpoint of this node.
 	AllowList *AllowList `protobuf:"bytes,5,opt,name=allow_list,json=allowList,proto3" json:"allow_list,omitempty"`
 	// At most the sum of the engine's tombstones.
-	TombstoneSum uint64 `protobuf:"varint,6,opt,name=tombstone_sum,json=tombstoneSum,proto3" json:"tombstone_sum,omitempty"`
-	// Set only in an Announcement: the log sequence number that the last run has synced.
-	SyncedSequence uint64 `protobuf:"varint,7,opt,name=synced_sequence,json=syncedSequence,proto3" json:"synced_sequence,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	TombstoneSum  uint64 `protobuf:"varint,6,opt,name=tombstone_sum,json=tombstoneSum,proto3" json:"tombstone_sum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PeerRecord) Reset() {
@@ -426,13 +424,6 @@ func (x *PeerRecord) GetAllowList() *AllowList {
 func (x *PeerRecord) GetTombstoneSum() uint64 {
 	if x != nil {
 		return x.TombstoneSum
-	}
-	return 0
-}
-
-func (x *PeerRecord) GetSyncedSequence() uint64 {
-	if x != nil {
-		return x.SyncedSequence
 	}
 	return 0
 }
@@ -756,7 +747,7 @@ const file_internal_wire_store_proto_rawDesc = "" +
 	"\x0fstable_duration\x18\x04 \x01(\x03R\x0estableDuration\x12.\n" +
 	"\x13min_contesting_time\x18\x05 \x01(\x03R\x11minContestingTime\x12.\n" +
 	"\x13max_contesting_time\x18\x06 \x01(\x03R\x11maxContestingTime\x12,\n" +
-	"\x12contesting_node_id\x18\a \x01(\x04R\x10contestingNodeId\"\xb3\x02\n" +
+	"\x12contesting_node_id\x18\a \x01(\x04R\x10contestingNodeId\"\x90\x02\n" +
 	"\n" +
 	"PeerRecord\x12=\n" +
 	"\twitnesses\x18\x01 \x03(\v2\x1f.driftproof.internal.v1.WitnessR\twitnesses\x12\x1f\n" +
@@ -765,8 +756,7 @@ const file_internal_wire_store_proto_rawDesc = "" +
 	"\x04runs\x18\x03 \x03(\v2\x1b.driftproof.internal.v1.RunR\x04runs\x12@\n" +
 	"\n" +
 	"allow_list\x18\x05 \x01(\v2!.driftproof.internal.v1.AllowListR\tallowList\x12#\n" +
-	"\rtombstone_sum\x18\x06 \x01(\x04R\ftombstoneSum\x12'\n" +
-	"\x0fsynced_sequence\x18\a \x01(\x04R\x0esyncedSequenceJ\x04\b\x04\x10\x05\"\xc1\x02\n" +
+	"\rtombstone_sum\x18\x06 \x01(\x04R\ftombstoneSumJ\x04\b\x04\x10\x05J\x04\b\a\x10\b\"\xc1\x02\n" +
 	"\x0eSnapshotHeader\x128\n" +
 	"\x05state\x18\x01 \x01(\v2\".driftproof.internal.v1.ShardStateR\x05state\x125\n" +
 	"\x06fences\x18\x02 \x03(\v2\x1d.driftproof.internal.v1.FenceR\x06fences\x12&\n" +

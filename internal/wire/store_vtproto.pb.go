@@ -122,7 +122,6 @@ func (m *PeerRecord) CloneVT() *PeerRecord {
 	r.MaxGranted = m.MaxGranted
 	r.AllowList = m.AllowList.CloneVT()
 	r.TombstoneSum = m.TombstoneSum
-	r.SyncedSequence = m.SyncedSequence
 	if rhs := m.Witnesses; rhs != nil {
 		tmpContainer := make([]*Witness, len(rhs))
 		for k, v := range rhs {
@@ -611,11 +610,6 @@ func (m *PeerRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.SyncedSequence != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SyncedSequence))
-		i--
-		dAtA[i] = 0x38
-	}
 	if m.TombstoneSum != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TombstoneSum))
 		i--
@@ -996,9 +990,6 @@ func (m *PeerRecord) SizeVT() (n int) {
 	}
 	if m.TombstoneSum != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TombstoneSum))
-	}
-	if m.SyncedSequence != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.SyncedSequence))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2077,25 +2068,6 @@ func (m *PeerRecord) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TombstoneSum |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SyncedSequence", wireType)
-			}
-			m.SyncedSequence = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.SyncedSequence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3528,25 +3500,6 @@ func (m *PeerRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TombstoneSum |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SyncedSequence", wireType)
-			}
-			m.SyncedSequence = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.SyncedSequence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

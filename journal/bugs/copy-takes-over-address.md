@@ -33,3 +33,8 @@ Announcements carry the runs and witnesses. A node of `457dfda` sends neither, a
 See `TestNodeWithoutAWitnessAsksThePeersOfAMovedNode`.
 
 **Limit.** If it reaches none of them either, it accepts the address until the copy has exited and the original answers.
+
+**Later.** Reproduced: a node that was cut off from two peers took the addresses of their copies (`TestNodeThatReachesNoWitnessKeepsTheAddressOfACopy`).
+It now waits for one answer with a witness, from an address that it knows already. Asking the peers at the addresses that the moved node lists was rejected, because the nodes of a clone vouch for each other.
+That alone would strand a node without witnesses when all its peers move, which looks exactly like a clone beside a partition. The operator tells the two apart: a `--join` address that reaches the moved node
+counts as a witness, and that node then vouches for the rest (`TestOneSeedVouchesForMovedNodesThatWitnessEachOther`). A node that has never had a peer needs no witness. It holds no replica, or it is a sole voter, which [moves by a command](../decisions/unreplicated-clusters.md).

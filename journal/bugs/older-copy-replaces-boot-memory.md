@@ -1,4 +1,4 @@
-# After an older copy has run, a node of two is refused on its newest directory (open)
+# After an older copy has run, a node of two is refused on its newest directory
 
 **Found** by an independent model that tested [the refusal of older copies](rolled-back-node-of-two-serves.md).
 
@@ -12,3 +12,5 @@ a copy without a sole voter passes the check and replaces the record, so any old
 The error and the runbook now say to delete the boot memory if the directory is the newest.
 
 **Test.** `TestNodeOfTwoOpensItsNewestDirectoryAfterAnOlderCopyHasRun` is expected to fail.
+
+**Later.** Fixed with [the redesign of unreplicated clusters](../decisions/unreplicated-clusters.md).

@@ -25,3 +25,5 @@ and `TestNodeOfTwoIsRolledBackOnlyTogetherWithItsPeer`, which also runs the runb
 **Limits.** A copy from after the last exchange is accepted. Both nodes then hold what they would if the first had stopped at the copy's time, apart from what clients have carried over, such as writes under a new tenant ID.
 A witness in every response between the nodes would not cover that. Each acknowledgement would have to wait for the other node's disk, so that neither could serve while the other is down.
 A peer of `457dfda` announces no witness. Without `--join`, an older copy serves until it reaches its peer.
+
+**Later.** The second node [holds no replica any more](../decisions/unreplicated-clusters.md), and these witnesses are deleted.

@@ -16,3 +16,7 @@
 See `TestConcurrentInitsThatShareOneNodeCreateAtMostOneCluster`. After a failed `init`, one on another node thus needs the first node to run, or the others to restart.
 
 **Limit.** The list of callers is in memory. It is lost if the common node restarts before it has learned of the first cluster.
+
+**Later.** Reproduced: with the common node unable to fetch the plan, and restarted, both calls succeeded (`TestSecondInitIsRefusedAfterTheCommonNodeHasRestarted`).
+A node now stores its callers in its identity file, and answers with the stored list. `init` commits only once every node's answer names it, which costs one sync and one more survey.
+A restart no longer clears the list, so if a failed caller is gone for good, the uninitialized directories must be emptied.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/tools/localcluster"
+	"github.com/driftproof/driftproof/internal/tools/localcluster/clustertest"
 	"github.com/driftproof/driftproof/internal/wire"
 	"github.com/driftproof/driftproof/test/harness"
 )
@@ -29,7 +30,8 @@ func (f *fixture) rebootAndWrite(expected map[string]harness.Version, nodes ...*
 
 func TestTwoNodeClusterServesAfterReboots(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, localcluster.Config{NodeCount: 2, ShardCount: 4})
+	f := startFixture(t, localcluster.Config{NodeCount: 1, ShardCount: 4})
+	clustertest.AddSecondNode(t, f.Cluster)
 	written := f.owner.PutKeys(t, f.Nodes[0], "key", 10, 16)
 	for _, nodes := range [][]*localcluster.Node{f.Nodes[:1], f.Nodes[1:], f.Nodes} {
 		written = f.rebootAndWrite(written, nodes...)
@@ -38,7 +40,8 @@ func TestTwoNodeClusterServesAfterReboots(t *testing.T) {
 
 func TestSoleVoterOfTwoNodesServesAfterARestartWithoutItsPeer(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, localcluster.Config{NodeCount: 2})
+	f := startFixture(t, localcluster.Config{NodeCount: 1})
+	clustertest.AddSecondNode(t, f.Cluster)
 	voter := f.findLeader("key")
 	for _, node := range f.Nodes {
 		node.Kill()

@@ -21,27 +21,27 @@ import (
 
 func TestTwoNodesServeAfterARebootOnceAFounderIsReplaced(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, localcluster.Config{NodeCount: 2})
-	remaining, replaced := f.Nodes[0], f.Nodes[1]
+	f := startFixture(t, localcluster.Config{NodeCount: 1})
+	replaced, remaining := f.Nodes[0], clustertest.AddSecondNode(t, f.Cluster)
 	ctx := makeContext(t, harness.WaitTimeout)
 	output, err := exec.CommandContext(ctx, clustertest.BuildBinary(t), "cluster", "decommission", replaced.Address, "--endpoints", remaining.Address).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	harness.WaitUntil(t, "the decommissioned node exits", func() bool { return !replaced.IsRunning() })
-	added, err := f.AddNode(ctx)
-	require.NoError(t, err)
+	canceled, cancel := context.WithCancel(ctx)
+	cancel()
+	_, err = f.AddNode(canceled) // Its --join names only the decommissioned node.
+	require.ErrorIs(t, err, context.Canceled)
+	added := f.Nodes[2]
 	for _, node := range []*localcluster.Node{added, remaining} {
-		require.NoError(t, node.Stop())
+		node.Kill()
 		node.Command[slices.Index(node.Command, "--join")+1] = remaining.Address + "," + added.Address
 		harness.RestartNodes(t, f.Cluster, node)
 	}
-	putKey := func(ctx context.Context) error {
-		_, err := f.tenant.Put(ctx, []byte("key"), []byte("value"))
-		return err
-	}
-	require.NoError(t, localcluster.PollUntilNil(makeContext(t, harness.WaitTimeout), putKey))
+	tenant := harness.CreateTenant(t, added, "later")
+	written := tenant.PutKeys(t, added, "key", 10, 16)
 	require.NoError(t, remaining.PowerOff())
-	require.NoError(t, remaining.Restart())
-	require.NoError(t, localcluster.PollUntilNil(makeContext(t, harness.WaitTimeout), putKey))
+	harness.RestartNodes(t, f.Cluster, remaining)
+	tenant.RequireContents(t, added, 0, written)
 }
 
 func TestKeyGroupStaysWithinItsSizeLimit(t *testing.T) {

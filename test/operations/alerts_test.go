@@ -54,13 +54,15 @@ func TestAlertsFire(t *testing.T) {
 
 func TestShardWithoutASurvivingReplicaIsCountedAsUnavailable(t *testing.T) {
 	t.Parallel()
-	nodes := clustertest.Start(t, localcluster.Config{NodeCount: 2, ShardCount: 4}).Nodes // Each shard has one replica.
+	// The data shard is on the first three nodes, and the catalog on the other five.
+	nodes := clustertest.Start(t, localcluster.Config{NodeCount: 8, ShardCount: 1}).Nodes
 	harness.WaitUntil(t, "one controller is active and counts no unavailable shard", func() bool {
 		return harness.SumMetric(t, "driftproof_controller_active", nodes...) == 1 && harness.SumMetric(t, "driftproof_unavailable_shards", nodes...) == 0
 	})
-	controllerIndex := int(harness.SumMetric(t, "driftproof_controller_active", nodes[1]))
-	nodes[1-controllerIndex].Kill()
-	harness.WaitUntil(t, "the controller counts the killed node's shards", func() bool {
-		return harness.SumMetric(t, "driftproof_unavailable_shards", nodes[controllerIndex]) > 0
+	for _, node := range nodes[:3] {
+		node.Kill()
+	}
+	harness.WaitUntil(t, "the controller counts the killed nodes' shard", func() bool {
+		return harness.SumMetric(t, "driftproof_unavailable_shards", nodes[3:]...) > 0
 	})
 }

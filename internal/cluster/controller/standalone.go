@@ -11,9 +11,9 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// A shard's sole voter has no peer that could detect a rollback of its disk, so it serves after a reboot only if
-// its node is standalone: its --join names no other node. The flag is not on the disk, so it survives a rollback.
-// If it names the others before the shard gains voters, a disk from before that time never serves alone.
+// A shard's sole voter has no peer that could detect a rollback of its disk. After a reboot it serves if its node is standalone,
+// which means that its --join names no other node, or if the second node knows no third. The flag is not on the disk, so it survives
+// a rollback. If it names the others, and the second node sees the third one join, a disk from before the growth never serves alone.
 
 // joinRefusalLifetime is how long the status shows a refused join. It exceeds the interval between a node's attempts.
 const joinRefusalLifetime = 5 * time.Second
@@ -23,28 +23,29 @@ type joinRefusal struct {
 	expiresAt time.Time
 }
 
-// checkGrowth refuses a new node while a standalone node is the sole voter of a shard.
+// checkGrowth refuses a new node while a shard's sole voter is standalone, or a member beside it is down.
 func (s *session) checkGrowth(ctx context.Context, joining *wire.Node) error {
-	if len(s.cluster.listSoleVoters(joining)) == 0 {
+	if len(s.cluster.listUnreplicatedMembers(joining)) == 0 {
 		return nil
 	}
 	s.awaitFirstReports(ctx)
-	for _, voter := range s.cluster.listSoleVoters(joining) {
-		isStandalone := voter.report.GetNeedsSeedsToGrow()
-		if keyspace.NodeID(voter.node.Id) == s.config.Node && s.config.ProbeStandalone != nil {
+	for _, member := range s.cluster.listUnreplicatedMembers(joining) {
+		isStandalone := member.report.GetNeedsSeedsToGrow()
+		if keyspace.NodeID(member.node.Id) == s.config.Node && s.config.ProbeStandalone != nil {
 			isStandalone = s.config.ProbeStandalone(ctx)
-		} else if !voter.isLive(s.config.Runtime.Now()) && voter.node.Address != joining.Address {
-			return s.refuseJoin("start", voter.node) // Its next start may be standalone. A node that takes its address replaces it.
+		} else if !member.isLive(s.config.Runtime.Now()) && member.node.Address != joining.Address { // A node that takes its address replaces it.
+			return s.refuseJoin("start node %d at %s, or decommission it", member.node)
 		}
 		if isStandalone {
-			return s.refuseJoin("restart", voter.node)
+			return s.refuseJoin("restart node %d at %s with a --join that names the other nodes", member.node)
 		}
 	}
 	return nil
 }
 
-func (s *session) refuseJoin(action string, voter *wire.Node) error {
-	message := fmt.Sprintf("a new node cannot join until you %s node %d at %s with a --join that names the other nodes", action, voter.Id, voter.Address)
+// refuseJoin takes a remedy with format verbs for the member's ID and address.
+func (s *session) refuseJoin(remedy string, member *wire.Node) error {
+	message := "a new node cannot join until you " + fmt.Sprintf(remedy, member.Id, member.Address)
 	s.joinRefusal.Store(&joinRefusal{message: message, expiresAt: s.config.Runtime.Now().Add(joinRefusalLifetime)})
 	return wire.Errorf(wire.Code_CODE_CONDITION_FAILED, "%s", message)
 }
@@ -58,20 +59,26 @@ func (c *cluster) isGrowthBlocked(descriptor *wire.Descriptor) bool {
 	return voter != nil && voter.report.GetNeedsSeedsToGrow()
 }
 
-// listSoleVoters returns copies of the entries of the nodes that are a shard's only voter, or nothing if joining has an ID already.
-func (c *cluster) listSoleVoters(joining *wire.Node) (voters []nodeEntry) {
+// listUnreplicatedMembers returns copies of the entries of all members if a shard has a sole voter in a cluster that is too small
+// for a second one. It returns nothing if joining has an ID already.
+func (c *cluster) listUnreplicatedMembers(joining *wire.Node) (members []nodeEntry) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if placement.GetReplicationFactor(keyspace.CatalogShard, c.nodeCount) > 1 || c.findByToken(joining.DiskToken) != nil {
 		return nil
 	}
+	hasSoleVoter := false
 	for _, entry := range c.nodes {
-		isOwn := func(replica *wire.Replica) bool { return replica.NodeId == entry.node.Id }
-		if !entry.isRetired && slices.ContainsFunc(c.shards, func(shard *shardEntry) bool { return shard.route.Shard.HasQuorum(isOwn) }) {
-			voters = append(voters, *entry)
+		if !entry.isRetired {
+			isOwn := func(replica *wire.Replica) bool { return replica.NodeId == entry.node.Id }
+			hasSoleVoter = hasSoleVoter || slices.ContainsFunc(c.shards, func(shard *shardEntry) bool { return shard.route.Shard.HasQuorum(isOwn) })
+			members = append(members, *entry)
 		}
 	}
-	return voters
+	if !hasSoleVoter {
+		return nil
+	}
+	return members
 }
 
 func (s *session) listStandaloneWarnings(now time.Time) (warnings []string) {

@@ -34,7 +34,7 @@ func (c *cluster) listRecoveryWaits(now time.Time) (waits []*wire.RecoveryWait) 
 		}
 		switch blocker := findBlocker(keyspace.NodeID(id)); {
 		case isSoleVoter[id]:
-			wait.Remedy = "It is their only replica, so it waits for every known node and --join address, and logs one that is silent. " +
+			wait.Remedy = "It is their only replica, so it waits for the other node or every --join address, and logs those that are silent. " +
 				"If this is its newest disk, restart it once without --join"
 		case entry.isLive(now):
 			wait.Remedy = "It is running. Check the network between it and the other replicas"

@@ -30,6 +30,11 @@ func (m *Member) ListActiveNodes() []*wire.Node {
 	})
 }
 
+func (m *Member) listActivePeers() []*wire.Node {
+	self := m.config.Storage.Identity().NodeId
+	return slices.DeleteFunc(m.ListActiveNodes(), func(node *wire.Node) bool { return node.Id == self })
+}
+
 // AddLostNodes makes Run store ids as lost and pass them on. It does not block.
 func (m *Member) AddLostNodes(ids []uint64) {
 	m.mutex.Lock()

@@ -53,10 +53,15 @@ func (m *Member) Discover(ctx context.Context) error {
 func (m *Member) awaitDecision(ctx context.Context) (*decision, error) {
 	for interval := minPollInterval; ; interval = min(2*interval, maxDiscoverInterval) {
 		m.mutex.Lock()
-		found, contacts := m.decision, slices.Clone(m.contacts)
+		found, contacts, initiators := m.decision, slices.Clone(m.contacts), slices.Clone(m.initiators)
 		m.mutex.Unlock()
 		if found != nil {
 			return found, nil
+		}
+		if len(initiators) > len(m.config.Storage.Identity().Initiators) {
+			if err := m.config.Storage.SaveInitiators(initiators); err != nil {
+				return nil, fmt.Errorf("save the callers of init: %w", err)
+			}
 		}
 		for _, answer := range m.exchangeWith(ctx, m.selectTargets(contacts, false)) {
 			if answer.err == nil {
@@ -131,12 +136,13 @@ func (m *Member) recordCaller(request *wire.Announcement) (contacts, initiators 
 	if shouldPull {
 		m.priorityAddresses.add(address)
 	}
+	isNewInitiator := request.IsInitializing && !m.initiators.contains(address)
 	if request.IsInitializing {
 		m.initiators.add(address)
-		contacts, initiators = slices.Concat(m.config.Seeds, m.contacts), slices.Clone(m.initiators)
+		contacts, initiators = slices.Concat(m.config.Seeds, m.contacts), m.config.Storage.Identity().Initiators
 	}
 	m.mutex.Unlock()
-	if shouldPull {
+	if shouldPull || isNewInitiator {
 		m.pollRequested.notify()
 	}
 	return contacts, initiators

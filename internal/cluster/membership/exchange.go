@@ -38,7 +38,8 @@ func (m *Member) HandleExchange(request *wire.Announcement) (*wire.Announcement,
 			response.Plan = plan
 		}
 	default:
-		if isSameCluster, _ := m.mergeAnnouncement(response.ClusterId, request); !isSameCluster {
+		m.mergeAnnouncement(response.ClusterId, request)
+		if request.ClusterId != response.ClusterId {
 			response.Nodes, response.PeerRecord = nil, nil // The cluster ID alone lets the caller report the mismatch too.
 		}
 	}
@@ -63,30 +64,24 @@ func (m *Member) makeAnnouncement() *wire.Announcement {
 		announcement.Nodes = m.config.Router.ListNodes()
 		announcement.LostNodeIds = m.config.Storage.GetAbsentNodes().GetLostNodeIds()
 		announcement.AbsentNodes = m.getInactiveNodes()
-		announcement.PeerRecord = m.addMoveWitnesses(m.config.MakePeerRecord())
+		announcement.PeerRecord = m.config.MakePeerRecord()
 	}
 	return announcement
 }
 
-// mergeAnnouncement learns the address book of a node of clusterID, if it admits that node.
-func (m *Member) mergeAnnouncement(clusterID string, announcement *wire.Announcement) (isSameCluster, isAdmitted bool) {
+// mergeAnnouncement learns the address book of a node of clusterID, if it admits that node, and reports whether it does.
+func (m *Member) mergeAnnouncement(clusterID string, announcement *wire.Announcement) (isAdmitted bool) {
 	if announcement.ClusterId != clusterID {
 		m.warn("refusing a node of another cluster: check --join, or empty the data directory of the misplaced node",
 			"address", announcement.Sender.Address, "peer_cluster_id", announcement.ClusterId, "cluster_id", clusterID)
-		return false, false
+		return false
 	}
 	if isAdmitted = m.admitAnnouncement(announcement); isAdmitted {
 		m.mergeInactiveNodes(announcement.AbsentNodes)
 		m.config.Router.Learn(&wire.Directory{ClusterId: clusterID, Nodes: announcement.Nodes})
 		m.AddLostNodes(announcement.LostNodeIds)
-		if ownRecord := m.config.MakePeerRecord(); m.checkPeerWitness(announcement, ownRecord) != nil {
-			m.RequestRefresh() // Only a response is conclusive.
-		} else if ownRecord != nil {
-			// A directory that may be refused stores no witness, which would refuse the peer's copy from the same time.
-			m.queueRun(announcement)
-		}
 	}
-	return true, isAdmitted
+	return isAdmitted
 }
 
 // exchangeWith exchanges with each address in parallel, and returns the answers in the same order.

@@ -31,14 +31,16 @@ type survey struct {
 	competitor *wire.Node
 	// silentInitiators have called one of nodes from Init, and did not answer. They may have created a cluster.
 	silentInitiators addressSet
+	// unpreparedNodes are those of nodes that have not yet stored this node as an initiator.
+	unpreparedNodes []string
 }
 
 // Init creates a cluster of the uninitialized nodes that this node can find, and returns its durable plan.
 // It waits for the nodes until ctx is done. Discover must be running.
 //
 // Two concurrent calls on different nodes never put one node in two plans: each announces that it is initializing
-// before it surveys, and commits only after a survey without a competitor. The common node names the earlier
-// caller to the later one, which must reach it. Of two competitors, the one with the higher disk token aborts.
+// before it surveys, and commits only after a survey without a competitor. The common node stores the earlier caller before
+// that commits, and names it to the later one, which must reach it. Of two competitors, the one with the higher disk token aborts.
 func (m *Member) Init(ctx context.Context, request *wire.InitRequest) (*wire.BootstrapPlan, error) {
 	// A plan for this node alone checks the arguments before any wait.
 	if _, err := makePlan("validation", []*wire.Node{m.DescribeSelf()}, request); err != nil {
@@ -58,6 +60,10 @@ func (m *Member) Init(ctx context.Context, request *wire.InitRequest) (*wire.Boo
 	nodes, err := m.awaitNodes(ctx, int(request.NodeCount))
 	if err != nil {
 		return nil, err
+	}
+	if len(nodes) == 2 {
+		return nil, wire.InvalidArgumentf("found 2 nodes, at %s, which would survive the loss of neither: a new cluster needs 1 node, or at least 3",
+			formatAddresses(collectAddresses(nodes)))
 	}
 	plan, err := makePlan(fmt.Sprintf("%016x%016x", m.config.Runtime.Uint64(), m.config.Runtime.Uint64()), nodes, request)
 	if err != nil {
@@ -142,7 +148,7 @@ func (m *Member) awaitNodes(ctx context.Context, nodeCount int) ([]*wire.Node, e
 		if nodeCount == 0 {
 			isComplete = len(current.silentSeeds) == 0 && runtime.Now().Sub(stableSince) >= stablePeriod
 		}
-		if current.competitor == nil && len(current.silentInitiators) == 0 && isComplete {
+		if current.competitor == nil && len(current.silentInitiators) == 0 && len(current.unpreparedNodes) == 0 && isComplete {
 			return current.nodes, nil
 		}
 		if current.competitor != nil && current.competitor.DiskToken < m.config.Storage.Identity().DiskToken {
@@ -210,6 +216,9 @@ func (s *survey) addNode(peer *wire.Announcement) error {
 			"the nodes at %s and %s have the same disk token: one data directory is a copy of the other; empty it", duplicate.Address, node.Address)
 	}
 	s.nodes = append(s.nodes, node)
+	if self := s.nodes[0]; !slices.Contains(peer.Initiators, self.Address) {
+		s.unpreparedNodes = append(s.unpreparedNodes, node.Address)
+	}
 	if peer.IsInitializing && (s.competitor == nil || node.DiskToken < s.competitor.DiskToken) {
 		s.competitor = node
 	}
@@ -231,7 +240,11 @@ func (s *survey) describeTimeout(nodeCount int) error {
 		message += "; " + wire.ErrorResponse(s.refusal).Message
 	}
 	if len(s.silentInitiators) > 0 {
-		message += "; no answer from " + formatAddresses(s.silentInitiators) + ", where another init may have created a cluster (if it has not, restart the other nodes)"
+		message += "; no answer from " + formatAddresses(s.silentInitiators) + ", where another init may have created a cluster " +
+			"(start that node; if it is gone and has created none, restart the others with empty data directories)"
+	}
+	if len(s.unpreparedNodes) > 0 {
+		message += "; the nodes at " + formatAddresses(s.unpreparedNodes) + " have not stored this init on their disks"
 	}
 	if s.competitor != nil {
 		message += "; another init is in progress on the node at " + s.competitor.Address

@@ -3,8 +3,7 @@
 // Nodes exchange announcements. An uninitialized node polls its seeds until Init creates a cluster or
 // an initialized node answers. It then adopts the bootstrap plan if its own disk token is in it, and
 // otherwise asks the controller for a new ID. A wiped disk has a new token, so it never inherits its
-// predecessor's ID or replicas (S3). A member exchanges at start, when a peer is unreachable, and
-// periodically in a cluster of two.
+// predecessor's ID or replicas (S3). A member exchanges at start, and when a peer is unreachable.
 //
 // The router's cache is the address book; this package feeds it and persists it. The package is
 // deterministic: see package task.
@@ -49,8 +48,7 @@ type Storage interface {
 	SaveAbsentNodes(*wire.AbsentNodes) error
 	SaveAddresses([]*wire.Node) error
 	SaveFormerAddress(string) error
-	GetAcceptedMoves() []*wire.AcceptedMove
-	SaveAcceptedMoves([]*wire.AcceptedMove) error
+	SaveInitiators([]string) error
 	LoadAddresses() ([]*wire.Node, error)
 }
 
@@ -93,16 +91,10 @@ type Member struct {
 	absenceChanged notifier
 	// isStandalone is set if ownAddresses contains every seed.
 	isStandalone atomic.Bool
-	// isConfirmedSmall is set permanently by confirmClusterSize.
-	isConfirmedSmall atomic.Bool
-	// isFoundSmall is set no later than isConfirmedSmall, and does not need an open store.
-	isFoundSmall atomic.Bool
-	// moveQueued is notified after a change of pendingMoves, pendingRun, pendingRefusal or pendingExit.
+	// isConfirmedUnreplicated is set permanently by ConfirmUnreplicated.
+	isConfirmedUnreplicated atomic.Bool
+	// moveQueued is notified after a change of pendingMoves or pendingRefusal.
 	moveQueued notifier
-	// pendingRun awaits verifyMoves. It is from an admitted peer whose last sync is not stored.
-	pendingRun atomic.Pointer[wire.Announcement]
-	// pendingExit is an error of checkPeerWitness, which verifyMoves returns.
-	pendingExit atomic.Pointer[error]
 	// pendingRefusal awaits verifyMoves. It is from a peer that has refused this run, and knows its ID at another address.
 	pendingRefusal atomic.Pointer[wire.Announcement]
 
@@ -113,7 +105,8 @@ type Member struct {
 	decision *decision
 	// contacts holds the addresses that the uninitialized node has exchanged with.
 	contacts addressSet
-	// initiators holds the addresses that have called the uninitialized node from Init. Any of them may have put it in a plan.
+	// initiators holds the addresses that have called the uninitialized node from Init. Discover stores them, and only
+	// then may they put the node in a plan.
 	initiators addressSet
 	// priorityAddresses are added to the next round.
 	priorityAddresses addressSet
@@ -148,6 +141,7 @@ func New(config Config) *Member {
 		discovered:     config.Runtime.NewSignal(),
 		lookupCounts:   make(map[keyspace.NodeID]int),
 		warnedAt:       make(map[string]time.Time),
+		initiators:     slices.Clone(config.Storage.Identity().Initiators),
 		isRefreshDue:   true,
 	}
 	m.addOwnAddress(config.Address)
@@ -157,7 +151,7 @@ func New(config Config) *Member {
 		if m.savedNodes, err = config.Storage.LoadAddresses(); err != nil {
 			config.Logger.Warn("ignoring the saved address book", "error", err)
 		}
-		m.learnIdentity(m.applyAcceptedMoves(m.savedNodes))
+		m.learnIdentity(m.savedNodes)
 	}
 	return m
 }

@@ -66,7 +66,7 @@ func TestInitFindsNodesTransitively(t *testing.T) {
 }
 
 func TestInitWaitsForNodes(t *testing.T) {
-	for _, nodeCount := range []uint32{0, 2} {
+	for _, nodeCount := range []uint32{0, 3} {
 		runWithNetwork(t, func(t *testing.T, network *testNetwork) {
 			first := network.startEmpty("a:1", "a:1", "b:1")
 			_, err := first.runInit(nodeCount)
@@ -74,10 +74,13 @@ func TestInitWaitsForNodes(t *testing.T) {
 			require.ErrorContains(t, err, "no answer from the --join addresses [b:1]")
 			require.Empty(t, first.getIdentity().ClusterId)
 
-			time.AfterFunc(20*time.Second, func() { network.startEmpty("b:1") })
+			time.AfterFunc(20*time.Second, func() {
+				network.startEmpty("c:1", "a:1")
+				network.startEmpty("b:1")
+			})
 			plan, err := first.runInit(nodeCount)
 			require.NoError(t, err)
-			require.Len(t, plan.Nodes, 2)
+			require.Len(t, plan.Nodes, 3)
 		})
 	}
 }
@@ -148,9 +151,11 @@ func TestConcurrentInitsCreateOneCluster(t *testing.T) {
 func TestFounderGetsPlanOnlyFromFounder(t *testing.T) {
 	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
 		first, second := network.startEmpty("a:1", "b:1"), network.startEmpty("b:1")
-		plan, err := first.runInit(2)
+		third := network.startEmpty("c:1", "a:1")
+		plan, err := first.runInit(3)
 		require.NoError(t, err)
 		secondDisk := second.crash()
+		third.stop()
 		first = network.start(first.crash(), "a:1")
 		network.startEmpty("late:1", "a:1")
 		waitUntilIdle()
@@ -208,7 +213,7 @@ func TestReusedAddressIsNotCaptured(t *testing.T) {
 
 func TestRestartWithoutSeeds(t *testing.T) {
 	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
-		nodes := network.startCluster("a:1", "b:1")
+		nodes := network.startCluster("a:1", "b:1", "c:1")
 		late := network.startEmpty("late:1", "a:1")
 		waitUntilIdle()
 		nodes[1].stop()
@@ -258,7 +263,7 @@ func TestExchangesAreRateLimited(t *testing.T) {
 		nodes := network.startCluster("a:1", "b:1")
 		network.takeExchangeCount()
 		time.Sleep(time.Hour)
-		require.LessOrEqual(t, network.takeExchangeCount(), 2*3600, "each node of two exchanges once a second")
+		require.Zero(t, network.takeExchangeCount())
 
 		nodes[1].stop()
 		failConnections(nodes[0], nodes[1])

@@ -2,7 +2,6 @@ package membership
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -18,7 +17,8 @@ import (
 // A copy of a data directory has the ID, the disk token and a higher start count than its original, so a record cannot show
 // whether a node has moved or has been copied (S10). A node therefore takes no other address for a known ID from any record.
 // It asks both addresses itself, and changes its address book only if the process at the new one has the ID, with a history
-// that includes this node's witness (without one, those of the ID's peers), and no such process remains at the old one.
+// that includes this node's witness, and no such process remains at the old one. A node without a witness needs that of one
+// of the ID's peers, at an address that it knows already, because the nodes of a clone would vouch for each other.
 // Until then it refuses the new address's frames, reports and lost IDs, so a copy never becomes a witnessed run beside its original.
 
 const (
@@ -29,8 +29,6 @@ const (
 	// maxWitnessPeers bounds the nodes whose witnesses one verification asks for.
 	maxWitnessPeers = 8
 )
-
-var errMoveNotSaved = errors.New("save the move")
 
 // move is a claim that the node with id is at address.
 type move struct {
@@ -63,17 +61,11 @@ func (m *Member) queueMove(claimed move) {
 	}
 }
 
-// verifyMoves runs until ctx is done, the disk fails or a peer has refused this run as a copy.
+// verifyMoves runs until ctx is done or a peer has refused this run as a copy.
 func (m *Member) verifyMoves(ctx context.Context) error {
 	runtime, failedAt := m.config.Runtime, map[move]time.Time{}
 	for timeout := time.Hour; ; {
 		if err := m.moveQueued.wait(ctx, timeout); err != nil {
-			return err
-		}
-		if err := m.pendingExit.Load(); err != nil {
-			return *err
-		}
-		if err := m.savePendingRun(); err != nil {
 			return err
 		}
 		if refusal := m.pendingRefusal.Swap(nil); refusal != nil {
@@ -97,15 +89,9 @@ func (m *Member) verifyMoves(ctx context.Context) error {
 		}
 		m.mutex.Unlock()
 		errs := make([]error, len(moves))
-		isStored, concurrency := !m.IsReplicated(), maxConcurrentExchanges
-		if isStored {
-			concurrency = 1
-		}
-		task.RunParallel(runtime, len(moves), concurrency, func(index int) { errs[index] = m.verifyMove(ctx, moves[index], isStored) })
+		task.RunParallel(runtime, len(moves), maxConcurrentExchanges, func(index int) { errs[index] = m.verifyMove(ctx, moves[index]) })
 		for index, err := range errs {
-			if errors.Is(err, errMoveNotSaved) {
-				return err
-			} else if err != nil {
+			if err != nil {
 				failedAt[moves[index]] = runtime.Now()
 				m.config.Logger.Debug("keeping a node's address", "peer", moves[index].id, "claimed_address", moves[index].address, "error", err)
 			}
@@ -113,8 +99,8 @@ func (m *Member) verifyMoves(ctx context.Context) error {
 	}
 }
 
-// verifyMove puts claimed into the address book if it is genuine, after saveAcceptedMove if isStored. It returns nil also if it cannot judge yet.
-func (m *Member) verifyMove(ctx context.Context, claimed move, isStored bool) error {
+// verifyMove puts claimed into the address book if it is genuine. It returns nil also if it cannot judge yet.
+func (m *Member) verifyMove(ctx context.Context, claimed move) error {
 	oldAddress, isKnown := m.config.Router.FindAddress(claimed.id)
 	if !isKnown || oldAddress == claimed.address {
 		return nil
@@ -139,10 +125,12 @@ func (m *Member) verifyMove(ctx context.Context, claimed move, isStored bool) er
 			return fmt.Errorf("node %d has witnessed a sync of node %d that the run at %s lacks", peer.Sender.Id, claimed.id, claimed.address)
 		}
 	}
-	if isStored {
-		if err := m.saveAcceptedMove(moved); err != nil {
-			return fmt.Errorf("%w of node %d: %w", errMoveNotSaved, claimed.id, err)
-		}
+	hasWitness := func(peer *wire.Announcement) bool { return peer.GetPeerRecord().FindWitness(moved.Sender.Id) != nil }
+	if len(asked) > 1 && !slices.ContainsFunc(answers, hasWitness) && !m.isNamedBySeed(ctx, claimed) {
+		m.warn("keeping a node's address until one of its peers answers: if all of them have moved, name a new address in --join",
+			"peer", claimed.id, "address", oldAddress, "claimed_address", claimed.address)
+		m.queueMove(claimed)
+		return fmt.Errorf("no node with a witness of node %d answers", claimed.id)
 	}
 	m.config.Router.PutNode(moved.Sender)
 	m.config.Logger.Info("a node has moved", "peer", claimed.id, "address", claimed.address, "old_address", oldAddress)
@@ -150,12 +138,19 @@ func (m *Member) verifyMove(ctx context.Context, claimed move, isStored bool) er
 	return nil
 }
 
-// listWitnessPeers returns nodes that have exchanged frames with the sender of moved, or nothing if this node has a witness of it.
+// isNamedBySeed reports whether the operator vouches for claimed: a --join address, in any spelling, reaches that process.
+func (m *Member) isNamedBySeed(ctx context.Context, claimed move) bool {
+	return slices.ContainsFunc(m.exchangeWith(ctx, m.config.Seeds), func(seed answer) bool {
+		return seed.announcement.GetSender().GetAddress() == claimed.address
+	})
+}
+
+// listWitnessPeers returns other nodes that have exchanged frames with the sender of moved, or nothing if this node has a witness of it.
 func (m *Member) listWitnessPeers(moved *wire.Announcement) (peers []move) {
 	if m.config.MakePeerRecord().FindWitness(moved.Sender.Id) != nil {
 		return nil
 	}
-	for _, node := range m.ListActiveNodes() {
+	for _, node := range m.listActivePeers() {
 		if len(peers) < maxWitnessPeers && node.Id != moved.Sender.Id && moved.PeerRecord.FindWitness(node.Id) != nil {
 			peers = append(peers, move{keyspace.NodeID(node.Id), node.Address})
 		}
@@ -182,8 +177,7 @@ func isOutdated(nodeID uint64, record, witnessRecord *wire.PeerRecord) bool {
 // admitAnnouncement reports whether the sender is the run that this node knows under its ID, and knows this one likewise.
 func (m *Member) admitAnnouncement(announcement *wire.Announcement) bool {
 	sender, self, ownRecord := announcement.Sender, m.config.Storage.Identity().NodeId, m.config.MakePeerRecord()
-	if isOutdated(sender.Id, announcement.PeerRecord, ownRecord) ||
-		(isOutdated(sender.Id, announcement.PeerRecord, m.addMoveWitnesses(nil)) && !m.IsReplicated()) {
+	if isOutdated(sender.Id, announcement.PeerRecord, ownRecord) {
 		// Its witnesses may be of other copies, so they are no evidence against this run.
 		m.warn("refusing a node whose data directory is an outdated copy", "peer", sender.Id, "address", sender.Address)
 		return false

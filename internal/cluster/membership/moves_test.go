@@ -2,6 +2,7 @@ package membership_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -49,15 +50,53 @@ func TestCopyGetsTheAddressOnlyOnceItsOriginalIsSilent(t *testing.T) {
 	})
 }
 
-func TestCopyThatItsPeerDoesNotAdmitConfirmsNoSmallCluster(t *testing.T) {
+func TestMoveIsVerifiedAgainIfItWasClaimedRightAfterAFailure(t *testing.T) {
+	// moveFailureDelay exceeds a failed exchange, and is below the interval between two verifications of a move.
+	const moveFailureDelay = 50 * time.Millisecond
 	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
 		nodes := network.startCluster("a", "b")
-		copied := network.start(nodes[0].disk.CrashClone(noUnsyncedData), "copy", "b")
+		claimed, disk := nodes[1].DescribeSelf(), nodes[1].crash()
+		claimed.Address = "moved"
+		nodes[0].Learn(&wire.Directory{Nodes: []*wire.Node{claimed}})
+		time.Sleep(moveFailureDelay)
+		network.start(disk, "moved") // Without seeds, it announces itself only until it has had an answer.
 		waitUntilIdle()
-		require.False(t, copied.IsUnreplicated())
+		nodes[0].requireAddress(t, claimed.Id, "moved")
+	})
+}
 
-		nodes[0].stop()
+// startWitnessedCopies starts a copy of each of two nodes that have witnessed each other, at its address with the prefix "new-".
+func (n *testNetwork) startWitnessedCopies(first, second *testNode) {
+	for _, pair := range [][2]*testNode{{first, second}, {second, first}} {
+		record := &wire.PeerRecord{Runs: []*wire.Run{{BootId: 1}}, Witnesses: []*wire.Witness{{NodeId: pair[1].getIdentity().NodeId, BootId: 1, Sequence: 1}}}
+		pair[0].peerRecord.Store(record)
+		n.start(pair[0].disk.CrashClone(noUnsyncedData), "new-"+pair[0].address, "a").peerRecord.Store(record)
+	}
+}
+
+func TestNodeThatReachesNoWitnessKeepsTheAddressOfACopy(t *testing.T) {
+	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
+		nodes := network.startCluster("a", "b", "c")
+		network.cutLink("a", "b")
+		network.cutLink("a", "c")
+		network.startWitnessedCopies(nodes[1], nodes[2])
 		waitUntilIdle()
-		require.True(t, copied.IsUnreplicated(), "a moved node serves")
+		nodes[0].requireAddress(t, 2, "b")
+		nodes[0].requireAddress(t, 3, "c")
+		require.Contains(t, network.getLog(), "keeping a node's address until one of its peers answers")
+	})
+}
+
+func TestOneSeedVouchesForMovedNodesThatWitnessEachOther(t *testing.T) {
+	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
+		nodes := network.startCluster("a", "b", "c")
+		for _, node := range nodes {
+			node.stop()
+		}
+		network.startWitnessedCopies(nodes[1], nodes[2])
+		observer := network.start(nodes[0].crash(), "a", "new-c")
+		waitUntilIdle()
+		observer.requireAddress(t, 2, "new-b")
+		observer.requireAddress(t, 3, "new-c")
 	})
 }

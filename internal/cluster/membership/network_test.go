@@ -79,9 +79,14 @@ func (n *testNetwork) Exchange(ctx context.Context, address string, request *wir
 }
 
 func (n *testNetwork) cutLink(first, second string) {
+	n.cutCalls(first, second)
+	n.cutCalls(second, first)
+}
+
+func (n *testNetwork) cutCalls(caller, receiver string) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	n.isCut[[2]string{first, second}], n.isCut[[2]string{second, first}] = true, true
+	n.isCut[[2]string{caller, receiver}] = true
 }
 
 // Write collects the log of all nodes.
@@ -188,8 +193,12 @@ func (n *testNetwork) start(disk *vfs.MemFS, address string, seeds ...string) *t
 	return node
 }
 
-// startCluster returns initialized nodes. The first has no seed, and is the seed of the others.
+// startCluster returns initialized nodes. The first has no seed, and is the seed of the others. The second of two joins after init.
 func (n *testNetwork) startCluster(addresses ...string) []*testNode {
+	if len(addresses) == 2 {
+		defer waitUntilIdle()
+		return append(n.startCluster(addresses[0]), n.startEmpty(addresses[1], addresses[0]))
+	}
 	nodes := []*testNode{n.startEmpty(addresses[0])}
 	for _, address := range addresses[1:] {
 		nodes = append(nodes, n.startEmpty(address, addresses[0]))

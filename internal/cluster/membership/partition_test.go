@@ -9,6 +9,35 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
+// startPrivatePeer starts a node that, of all seeds, reaches only the one at address.
+func (n *testNetwork) startPrivatePeer(address string, seeds []string) {
+	for _, seed := range seeds {
+		if seed != address {
+			n.cutLink("peer-"+address, seed)
+		}
+	}
+	n.startEmpty("peer-"+address, address)
+}
+
+func TestSecondInitIsRefusedAfterTheCommonNodeHasRestarted(t *testing.T) {
+	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
+		seeds := []string{"a:1", "b:1", "common:1"}
+		network.cutLink("a:1", "b:1")
+		common, first := network.startEmpty("common:1", seeds...), network.startEmpty("a:1", seeds...)
+		network.startPrivatePeer("a:1", seeds)
+		network.cutCalls("common:1", "a:1") // The common node cannot fetch the plan.
+		plan, err := first.runInit(3)
+		require.NoError(t, err)
+		require.Len(t, plan.Nodes, 3)
+
+		network.start(common.crash(), "common:1", seeds...)
+		second := network.startEmpty("b:1", seeds...)
+		network.startPrivatePeer("b:1", seeds)
+		_, err = second.runInit(3)
+		require.ErrorContains(t, err, "no answer from [a:1], where another init may have created a cluster")
+	})
+}
+
 func TestConcurrentInitsThatShareOneNodeCreateAtMostOneCluster(t *testing.T) {
 	for range 20 {
 		runWithNetwork(t, func(t *testing.T, network *testNetwork) {
@@ -19,8 +48,9 @@ func TestConcurrentInitsThatShareOneNodeCreateAtMostOneCluster(t *testing.T) {
 			var calls sync.WaitGroup
 			for _, address := range seeds[:2] {
 				node := network.startEmpty(address, seeds...)
+				network.startPrivatePeer(address, seeds)
 				calls.Go(func() {
-					if _, err := node.runInit(2); err != nil {
+					if _, err := node.runInit(3); err != nil {
 						refusals <- err
 					}
 				})
@@ -40,7 +70,8 @@ func TestFailedInitDoesNotBlockOneOnAnotherNode(t *testing.T) {
 		_, err = second.runInit(1)
 		require.ErrorContains(t, err, "no answer from [a:1], where another init may have created a cluster")
 		network.start(disk, "a:1", "b:1")
-		_, err = second.runInit(2)
+		network.startEmpty("c:1", "b:1")
+		_, err = second.runInit(3)
 		require.NoError(t, err)
 	})
 }

@@ -53,7 +53,7 @@ func (m *Member) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var firstError atomic.Pointer[error]
-	loops := []func(context.Context) error{m.maintainAddresses, m.saveAbsentNodes, m.confirmClusterSize, m.verifyMoves}
+	loops := []func(context.Context) error{m.maintainAddresses, m.saveAbsentNodes, m.verifyMoves}
 	task.RunParallel(m.config.Runtime, len(loops), len(loops), func(index int) {
 		firstError.CompareAndSwap(nil, new(loops[index](ctx)))
 		cancel()
@@ -93,14 +93,7 @@ func (m *Member) maintainAddresses(ctx context.Context) error {
 			}
 			interval = min(2*interval, maxRefreshInterval)
 		}
-		timeout := saveInterval
-		if !m.IsReplicated() {
-			timeout = witnessInterval
-			if !isDue {
-				m.runExchangeRound(ctx, m.listPeerAddresses())
-			}
-		}
-		if err := m.pollRequested.wait(ctx, timeout); err != nil {
+		if err := m.pollRequested.wait(ctx, saveInterval); err != nil {
 			return err
 		}
 	}
@@ -108,21 +101,13 @@ func (m *Member) maintainAddresses(ctx context.Context) error {
 
 // refreshAddresses runs one round. It reports false if there are other nodes to ask and no member answered.
 func (m *Member) refreshAddresses(ctx context.Context, isConnected bool) bool {
-	return m.runExchangeRound(ctx, m.selectTargets(collectAddresses(m.config.Router.ListNodes()), isConnected))
-}
-
-// runExchangeRound merges the answers from addresses. It reports whether addresses is empty or a member answered.
-func (m *Member) runExchangeRound(ctx context.Context, addresses []string) bool {
 	identity := m.config.Storage.Identity()
-	answers := m.exchangeWith(ctx, addresses)
+	answers := m.exchangeWith(ctx, m.selectTargets(collectAddresses(m.config.Router.ListNodes()), isConnected))
 	hasAnswer := len(answers) == 0
 	for _, answer := range answers {
 		if peer := answer.announcement; peer.GetClusterId() != "" && peer.Sender.DiskToken != identity.DiskToken {
-			isSameCluster, isAdmitted := m.mergeAnnouncement(identity.ClusterId, peer)
-			if isAdmitted {
-				m.verifyOwnDirectory(peer)
-			}
-			hasAnswer = hasAnswer || isSameCluster
+			m.mergeAnnouncement(identity.ClusterId, peer)
+			hasAnswer = hasAnswer || peer.ClusterId == identity.ClusterId
 		}
 	}
 	return hasAnswer

@@ -50,8 +50,8 @@ func (m *Member) isMoveAccepted(ctx context.Context, refusal *wire.Announcement)
 	isListedIn := func(announcement *wire.Announcement, node *wire.Node) bool {
 		return slices.ContainsFunc(announcement.GetNodes(), func(listed *wire.Node) bool { return listed.Id == node.Id && listed.Address == node.Address })
 	}
-	peers := slices.DeleteFunc(m.ListActiveNodes(), func(node *wire.Node) bool {
-		return node.Id == self.Id || node.Id == refusal.Sender.Id || !isListedIn(refusal, node)
+	peers := slices.DeleteFunc(m.listActivePeers(), func(node *wire.Node) bool {
+		return node.Id == refusal.Sender.Id || !isListedIn(refusal, node)
 	})
 	for batch := range slices.Chunk(peers, maxWitnessPeers) {
 		answers := make([]*wire.Announcement, len(batch))

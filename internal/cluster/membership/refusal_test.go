@@ -97,26 +97,3 @@ func TestNodesOfACloneDoNotConfirmEachOthersMoves(t *testing.T) {
 		require.ErrorContains(t, <-exitErrors, "which the cluster knows at c")
 	})
 }
-
-func TestAcceptedMoveOutlastsAnOlderAddressBook(t *testing.T) {
-	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
-		exitErrors := make(chan error, 1)
-		network.onExit = func(err error) { exitErrors <- err }
-		nodes := network.startCluster("a", "b")
-		id, olderBook, originalDisk := nodes[1].getIdentity().NodeId, nodes[0].ListNodes(), nodes[1].crash()
-		moved := network.start(originalDisk.CrashClone(noUnsyncedData), "moved", "a")
-		moved.peerRecord.Store(makeRunRecord(3))
-		waitUntilIdle()
-		moved.stop()
-		nodes[0].stop()
-		require.NoError(t, nodes[0].directory.SaveAddresses(olderBook))
-
-		peer := network.start(nodes[0].crash(), "a")
-		original := network.start(originalDisk, "b", "a")
-		waitUntilIdle()
-		peer.requireAddress(t, id, "moved")
-		require.False(t, original.IsUnreplicated(), "the original's sole voters may serve")
-		require.Len(t, exitErrors, 1)
-		require.ErrorContains(t, <-exitErrors, "which the cluster knows at moved")
-	})
-}

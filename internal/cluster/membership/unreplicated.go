@@ -1,7 +1,12 @@
 package membership
 
+// Until a cluster has three nodes, one of them is the only voter of every shard. After a reboot its disk may be a copy from
+// before the cluster grew, and no other voter is there to say so (R2). The evidence must thus come from outside the disk:
+// from a --join that names no other node, or from the nodes that it names.
+
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/driftproof/driftproof/internal/wire"
@@ -10,17 +15,41 @@ import (
 // minReplicatedNodeCount is the size from which a cluster gives its shards more than one voter.
 const minReplicatedNodeCount = 3
 
-// IsUnreplicated reports whether the cluster was too small for a second voter when this process started. Only then may
-// a sole voter trust its disk: that could otherwise be from before the cluster grew. It takes no lock.
-func (m *Member) IsUnreplicated() bool { return m.IsStandalone() || m.isConfirmedSmall.Load() }
+// IsStandalone reports whether the seeds name no node but this one. It takes no lock.
+//
+// A seed that spells this node's address differently counts as another node until an exchange with it has
+// succeeded, which Run tries at once. The result may thus change from false to true, but never back.
+func (m *Member) IsStandalone() bool { return m.isStandalone.Load() }
 
-// IsFoundSmall is IsUnreplicated without the comparison of this node's history with its peer's witness, which needs an open store.
-func (m *Member) IsFoundSmall() bool { return m.IsStandalone() || m.isFoundSmall.Load() }
-
-// IsReplicated reports whether the address book has enough nodes for a second voter.
-func (m *Member) IsReplicated() bool {
-	return len(m.listCountedNodes()) >= minReplicatedNodeCount
+// ProbeStandalone is IsStandalone after an exchange with every seed.
+func (m *Member) ProbeStandalone(ctx context.Context) bool {
+	if !m.IsStandalone() {
+		m.exchangeWith(ctx, m.config.Seeds)
+	}
+	return m.IsStandalone()
 }
+
+func (m *Member) addOwnAddress(address string) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.ownAddresses.add(address)
+	m.isStandalone.Store(!slices.ContainsFunc(m.config.Seeds, func(seed string) bool { return !m.ownAddresses.contains(seed) }))
+}
+
+// IsUnreplicated reports whether the cluster was too small for a second voter when this process started. Only then may
+// a sole voter trust its disk. It takes no lock.
+func (m *Member) IsUnreplicated() bool { return m.IsStandalone() || m.isConfirmedUnreplicated.Load() }
+
+// ProbeReplicated reports whether the cluster has enough nodes for a second voter. It may run a round of exchanges,
+// because the address book may be from before the cluster grew.
+func (m *Member) ProbeReplicated(ctx context.Context) bool {
+	if !m.isReplicated() {
+		m.refreshAddresses(ctx, false)
+	}
+	return m.isReplicated()
+}
+
+func (m *Member) isReplicated() bool { return len(m.listCountedNodes()) >= minReplicatedNodeCount }
 
 // listCountedNodes omits the inactive nodes, which an outdated address book can still list. A lost node may have voted, and counts.
 func (m *Member) listCountedNodes() []*wire.Node {
@@ -28,33 +57,64 @@ func (m *Member) listCountedNodes() []*wire.Node {
 	return slices.DeleteFunc(m.config.Router.ListNodes(), func(node *wire.Node) bool { return node.Id != self && containsID(inactiveIDs, node.Id) })
 }
 
-// confirmClusterSize asks every seed and every known node, until they have all answered or one knows a third node.
-func (m *Member) confirmClusterSize(ctx context.Context) error {
-	isUndecided := func() bool { return !m.IsUnreplicated() && !m.IsReplicated() }
-	for interval := minPollInterval; isUndecided(); interval = min(2*interval, maxPollInterval) {
-		nodes, isComplete, isVerified := m.listCountedNodes(), true, true
-		addresses := slices.Compact(slices.Sorted(slices.Values(slices.Concat(m.config.Seeds, collectAddresses(nodes)))))
-		for _, answer := range m.exchangeWith(ctx, addresses) {
-			isComplete = isComplete && answer.err == nil
-			if answer.err != nil && interval == maxPollInterval {
-				m.warn("after a reboot, a shard's only replica waits for every known node and --join address: "+
-					"start the node at this address, or remove the address from --join if it is out of use", "address", answer.address)
-			}
-			if peer := answer.announcement; peer.GetClusterId() != "" {
-				// The nodes of an answer that is not admitted are not learned, so it says nothing of the cluster's size.
-				isSameCluster, isAdmitted := m.mergeAnnouncement(m.config.Storage.Identity().ClusterId, peer)
-				isComplete = isComplete && (isAdmitted || !isSameCluster)
-				if isAdmitted && !m.verifyOwnDirectory(peer) {
-					isVerified = false
-				}
-			}
+// ConfirmUnreplicated returns once IsUnreplicated is true or a third node is known. runs is the history of this node's disk.
+// It returns an error if the other node has witnessed a sync that runs lacks, as from a move of replicas between the two.
+func (m *Member) ConfirmUnreplicated(ctx context.Context, runs []*wire.Run) error {
+	for interval := minPollInterval; !m.IsUnreplicated() && !m.isReplicated(); interval = min(2*interval, maxPollInterval) {
+		addresses := collectAddresses(m.listCountedNodes())
+		addresses.add(m.config.Seeds...)
+		answers := m.exchangeWith(ctx, slices.DeleteFunc(addresses, func(address string) bool { return address == m.config.Address }))
+		awaited, err := m.evaluateSizeAnswers(answers, &wire.PeerRecord{Runs: runs})
+		switch {
+		case m.isReplicated():
+			return nil
+		case err != nil:
+			return err
+		case len(awaited) == 0:
+			m.isConfirmedUnreplicated.Store(true)
+			return nil
+		case interval == maxPollInterval:
+			m.warn("after a reboot, a shard's only replica waits until the cluster's other node answers, or every --join address: "+
+				"start that node, or restart this one without --join if this is its newest disk", "silent_addresses", awaited)
 		}
-		isSmall := isComplete && slices.EqualFunc(m.listCountedNodes(), nodes, func(a, b *wire.Node) bool { return a.Id == b.Id })
-		m.isFoundSmall.Store(isSmall)
-		m.isConfirmedSmall.Store(isSmall && isVerified)
 		if err := m.config.Runtime.Sleep(ctx, interval); err != nil {
 			return err
 		}
 	}
-	return m.config.Runtime.NewSignal().Wait(ctx) // Run ends with the first of its loops.
+	return nil
+}
+
+// evaluateSizeAnswers learns the nodes in answers, and returns the addresses that may know of further ones. The answer of the
+// other member stands for all, because a third node joins only while that member is live, and then announces itself to it.
+func (m *Member) evaluateSizeAnswers(answers []answer, ownRecord *wire.PeerRecord) (awaited []string, err error) {
+	identity, hasMemberAnswer := m.config.Storage.Identity(), false
+	for _, answer := range answers {
+		peer := answer.announcement
+		if answer.err == nil && (peer.ClusterId != identity.ClusterId || peer.Sender.Address == m.config.Address) {
+			continue
+		}
+		// The nodes of an answer that is not admitted are not learned, and a member has no witnesses until its store is open.
+		if answer.err != nil || !m.mergeAnnouncement(identity.ClusterId, peer) || (peer.Sender.Id != 0 && peer.PeerRecord == nil) {
+			awaited = append(awaited, answer.address)
+			continue
+		}
+		if !slices.ContainsFunc(m.listActivePeers(), func(node *wire.Node) bool { return node.Id == peer.Sender.Id }) {
+			continue
+		}
+		hasMemberAnswer = true
+		if isOutdated(identity.NodeId, ownRecord, peer.PeerRecord) {
+			err = fmt.Errorf("the data directory is an older copy: it lacks log sequence number %d, which node %d at %s has witnessed; "+
+				"restore the newest directory, or empty this one if the other node holds all shards",
+				peer.PeerRecord.FindWitness(identity.NodeId).Sequence, peer.Sender.Id, peer.Sender.Address)
+		}
+	}
+	if hasMemberAnswer {
+		return nil, err
+	}
+	for _, node := range m.listActivePeers() {
+		if !slices.ContainsFunc(answers, func(asked answer) bool { return asked.address == node.Address }) {
+			awaited = append(awaited, node.Address)
+		}
+	}
+	return awaited, nil
 }

@@ -231,6 +231,7 @@ func newPlanner(input Input) *planner {
 		p.countShard(&p.Shards[index])
 	}
 	p.reserveCatalogNodes()
+	p.reserveSecondNode()
 	for _, view := range input.Nodes {
 		node := p.nodesByID[view.ID]
 		if zone := zonesByName[view.Zone]; node.acceptsRepairs() {

@@ -332,3 +332,18 @@ func TestSpareNodeStaysEmptyUntilItReplacesADeadOne(t *testing.T) {
 	require.Equal(t, 20, m.converge(t))
 	require.Equal(t, 20, m.countReplicas(spare))
 }
+
+func TestShardsOfTwoNodesGatherOnOneUntilAThirdJoins(t *testing.T) {
+	m := newModel(t, 20, 1, 1)
+	m.converge(t)
+	home := m.Shards[0].Descriptor.Replicas[0].Node()
+	for _, shard := range m.Shards {
+		require.Len(t, shard.Descriptor.Replicas, 1)
+		require.Equal(t, home, shard.Descriptor.Replicas[0].Node(), "shard %d", shard.Descriptor.ShardId)
+	}
+	m.addNode("c")
+	m.converge(t)
+	for _, shard := range m.Shards {
+		require.Len(t, shard.Descriptor.Replicas, 3)
+	}
+}

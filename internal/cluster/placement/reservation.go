@@ -60,7 +60,22 @@ func (p *planner) reserveCatalogNodes() {
 	}
 }
 
-// drainReservedNode moves a data replica off a node that joined the catalog, or whose cluster has become large.
+// reserveSecondNode keeps all shards of an unreplicated cluster on the catalog's node. Sole voters on two nodes would fail with
+// either, and a rollback of one disk would contradict the other. See journal/decisions/unreplicated-clusters.md.
+func (p *planner) reserveSecondNode() {
+	if len(p.Shards) == 0 || !p.Shards[0].IsCatalog() || len(p.Shards[0].members) > 1 || GetReplicationFactor(keyspace.CatalogShard, p.nodeCount) > 1 {
+		return
+	}
+	if home := p.Shards[0].members[0]; !home.isLeaving() && !home.isLost() {
+		for _, zone := range p.zones {
+			for _, node := range zone.all {
+				node.isReserved = node != home
+			}
+		}
+	}
+}
+
+// drainReservedNode moves a data replica off a node that joined the catalog, whose cluster has become large, or that is the second of two.
 func (p *planner) drainReservedNode(shard *ShardView) {
 	for _, node := range shard.members {
 		if node.isReserved && !shard.IsCatalog() && shard.Destination == nil && p.moveCount < maxClusterOptionalMoves &&

@@ -101,6 +101,9 @@ func (c *incarnation) open() (err error) {
 	if err := c.checkSoleVoterDisk(c.tasks.ctx); err != nil {
 		return err
 	}
+	if err := directory.SaveOwnAddress(config.Address); err != nil {
+		return fmt.Errorf("save the node's address: %w", err)
+	}
 	c.network = config.OpenNetwork(NetworkConfig{
 		Self: c.id, ClusterID: c.node.ClusterID(), ResolveAddress: c.node.member.ResolveAddress, Handler: c, Logger: c.logger,
 	})
@@ -147,6 +150,9 @@ func (c *incarnation) open() (err error) {
 		config.OnStoreOpen(Components{Node: c.id, Engine: c.engine, Log: c.log, Store: c.store, Clock: c.clock})
 	}
 	c.startControl()
+	c.tasks.start(func(ctx context.Context) error {
+		return c.node.member.ConfirmUnreplicated(ctx, c.store.MakePeerRecord().Runs)
+	})
 	c.tasks.start(c.maintainDirectory)
 	c.tasks.start(c.deleteServedRemainders)
 	return nil

@@ -60,6 +60,8 @@ type Config struct {
 	// Address and HTTPAddress are advertised to other nodes and to clients.
 	Address, HTTPAddress, Zone string
 	Seeds                      []string
+	// IsSourceGone is the operator's declaration that no other copy of the data directory will start (S11).
+	IsSourceGone bool
 	// BuildName is wire.Build.Name.
 	BuildName string
 
@@ -144,6 +146,9 @@ func Open(config Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := directory.CheckPendingMove(config.Address); err != nil {
+		return nil, errors.Join(err, directory.Close())
+	}
 	n := &Node{
 		config:    config,
 		directory: directory,
@@ -169,9 +174,7 @@ func Open(config Config) (*Node, error) {
 
 func (n *Node) makePeerRecord() *wire.PeerRecord {
 	if current := n.current.Load(); current != nil {
-		record := current.store.MakePeerRecord()
-		record.SyncedSequence = uint64(current.log.SyncedSequence())
-		return record
+		return current.store.MakePeerRecord()
 	}
 	return nil
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/internal/base/clusterversion"
-	"github.com/driftproof/driftproof/internal/cluster/membership"
 	"github.com/driftproof/driftproof/internal/replica/lease"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -20,15 +19,7 @@ func (n *testNode) getAnnouncedRecord() *wire.PeerRecord {
 	return response.PeerRecord
 }
 
-func TestAnnouncementCoversAnAcknowledgedWrite(t *testing.T) {
-	n := startNode(t, vfs.NewMem()).initialize()
-	require.Equal(t, wire.Code_CODE_OK, n.execute(wire.Operation_OPERATION_PUT))
-	earlierSequence := n.getAnnouncedRecord().SyncedSequence
-	require.Equal(t, wire.Code_CODE_OK, n.execute(wire.Operation_OPERATION_PUT))
-	require.Greater(t, n.getAnnouncedRecord().SyncedSequence, earlierSequence)
-}
-
-// A peer of cluster version 2 announces no witness, so its refusal can arrive as late as the growth to three nodes.
+// A sole voter exchanges no frames, so the refusal can arrive as late as the growth to three nodes.
 func TestRefusedSoleVoterExitsAndKeepsItsData(t *testing.T) {
 	const rolledBackFrameKind, peerBootID, peerSequence, witnessedSequence = 3, 1, 1, 1000
 	for _, nodeCount := range []uint64{2, 3} {
@@ -47,7 +38,7 @@ func TestRefusedSoleVoterExitsAndKeepsItsData(t *testing.T) {
 			(*n.peerHandler.Load()).HandleFrame(2, frame)
 
 			<-n.stopped
-			require.ErrorContains(t, n.runError, membership.SoleVoterRollbackHint)
+			require.ErrorContains(t, n.runError, "holds the only voter of a shard cannot be repaired")
 			names, err := disk.List("/data")
 			require.NoError(t, err)
 			require.Subset(t, names, []string{"engine", "log"})

@@ -1,11 +1,10 @@
 // Package datadir owns a node's data directory: its lock, its identity, and the lifecycle of its storage.
 //
 //	LOCK             held by the running process
-//	identity         disk token, start count, cluster ID, node ID, bootstrap plan, cluster version
+//	identity         disk token, start count, cluster ID, node ID, address, bootstrap plan, cluster version
 //	addresses        the address book, which is only a hint
 //	absent-nodes     the IDs of the nodes that are lost or inactive
 //	reservations     the declarations of lost nodes that are in progress (S3)
-//	accepted-moves   the peer's address and last known sync, in a cluster of two (S10)
 //	engine/, log/    storage; each has an OWNER file with the disk token
 //	*.staging/       storage under construction
 //	*.quarantine-N/  rolled-back storage of the former node ID N (S4)
@@ -20,7 +19,6 @@ import (
 	"io"
 	"io/fs"
 	"path/filepath"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -35,8 +33,6 @@ const (
 	lockName      = "LOCK"
 	identityName  = "identity"
 	addressesName = "addresses"
-
-	maxFormerAddresses = 8
 )
 
 // Directory is an open, locked data directory. One task at a time may change its identity;
@@ -48,10 +44,9 @@ type Directory struct {
 	lock       io.Closer
 	// identity is immutable, and is replaced only after its successor is durable.
 	identity atomic.Pointer[wire.Identity]
-	// absentNodes, reservations and acceptedMoves are published in the same way.
-	absentNodes   atomic.Pointer[wire.AbsentNodes]
-	reservations  atomic.Pointer[wire.Reservations]
-	acceptedMoves atomic.Pointer[wire.AcceptedMoves]
+	// absentNodes and reservations are published in the same way.
+	absentNodes  atomic.Pointer[wire.AbsentNodes]
+	reservations atomic.Pointer[wire.Reservations]
 	// isTokenNew is set once this process has generated a disk token.
 	isTokenNew bool
 }
@@ -106,9 +101,6 @@ func (d *Directory) recover(wallTime time.Duration) error {
 	if err := d.loadReservations(); err != nil {
 		return err
 	}
-	if err := d.loadAcceptedMoves(); err != nil {
-		return err
-	}
 	// A killed process may have left the identity's rename unsynced. The renames below depend on it.
 	if err := durable.SyncDirectory(d.fileSystem, d.path); err != nil {
 		return err
@@ -139,25 +131,22 @@ func (d *Directory) SaveMembership(clusterID string, nodeID uint64, plan *wire.B
 			d.path, nodeID, clusterID, current.NodeId, current.ClusterId)
 	}
 	return d.update(func(identity *wire.Identity) {
-		identity.ClusterId, identity.NodeId, identity.Plan = clusterID, nodeID, plan
+		identity.ClusterId, identity.NodeId, identity.Plan, identity.Initiators = clusterID, nodeID, plan, nil
 		if plan != nil {
 			identity.ClusterVersion = plan.ClusterVersion
 		}
 	})
 }
 
+// SaveInitiators durably replaces the addresses that have called the uninitialized node from init.
+func (d *Directory) SaveInitiators(addresses []string) error {
+	return d.update(func(identity *wire.Identity) { identity.Initiators = addresses })
+}
+
 // SaveAddresses durably replaces the address book.
 func (d *Directory) SaveAddresses(nodes []*wire.Node) error {
 	payload := wire.Marshal(&wire.Directory{ClusterId: d.Identity().ClusterId, Nodes: nodes})
 	return writeRecord(d.fileSystem, d.getPath(addressesName), payload)
-}
-
-// SaveFormerAddress durably records that the node has moved away from address.
-func (d *Directory) SaveFormerAddress(address string) error {
-	return d.update(func(identity *wire.Identity) {
-		addresses := append(slices.DeleteFunc(identity.FormerAddresses, func(former string) bool { return former == address }), address)
-		identity.FormerAddresses = addresses[max(0, len(addresses)-maxFormerAddresses):]
-	})
 }
 
 // LoadAddresses returns the saved address book, or nothing if there is none for this cluster.

@@ -8,15 +8,18 @@ package clustertest
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -106,6 +109,23 @@ func Start(t testing.TB, config localcluster.Config) *localcluster.Cluster {
 		checkLogs(t, cluster)
 	})
 	return cluster
+}
+
+// AddSecondNode grows a cluster of one node, which it restarts with a --join that names both, and returns the new node.
+func AddSecondNode(t testing.TB, cluster *localcluster.Cluster) *localcluster.Node {
+	t.Helper()
+	// The node joins only after that restart, so AddNode must not wait.
+	canceled, cancel := context.WithCancel(t.Context())
+	cancel()
+	_, err := cluster.AddNode(canceled)
+	require.ErrorIs(t, err, context.Canceled)
+	first := cluster.Nodes[0]
+	first.Command[slices.Index(first.Command, "--join")+1] = strings.Join(cluster.Endpoints(), ",")
+	require.NoError(t, first.Restart())
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	require.NoError(t, cluster.WaitUntilServing(ctx))
+	return cluster.Nodes[1]
 }
 
 func checkLogs(t testing.TB, cluster *localcluster.Cluster) {

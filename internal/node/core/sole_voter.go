@@ -1,61 +1,67 @@
 package core
 
+// A replica that has peers is refused by them if its disk is an older copy, or a second copy (S4, S10).
+// A shard's only voter has none, so its node checks the disk itself (S11).
+
 import (
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
-	"github.com/driftproof/driftproof/internal/cluster/membership"
 	"github.com/driftproof/driftproof/internal/replica/consensus"
 	"github.com/driftproof/driftproof/internal/replica/lease"
 	"github.com/driftproof/driftproof/internal/storage/mvcc"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-const clusterSizePollInterval = 50 * time.Millisecond
+// soleVoterRollbackHint ends the error of a node whose rolled-back directory has no other replica.
+const soleVoterRollbackHint = "a node that holds the only voter of a shard cannot be repaired from its peers: " +
+	"restore the newest directory, or restore a backup into a new cluster"
 
-// checkSoleVoterDisk refuses an older disk in a cluster whose shards have no other voter that would refuse it (R1, S10).
-// It precedes store.Open, which appends to the log and replaces the boot memory, so every later start is refused too.
+// checkSoleVoterDisk precedes store.Open, which appends to the log and replaces the boot memory, so every later start is refused too.
 func (c *incarnation) checkSoleVoterDisk(ctx context.Context) error {
+	shards, err := c.engine.LoadShards()
+	if err != nil || !slices.ContainsFunc(shards, func(stored mvcc.StoredShard) bool { return c.isSoleVoter(stored.State.Shard) }) {
+		return err
+	}
+	if err := c.checkSoleVoterAddress(); err != nil {
+		return err
+	}
+	return c.checkBootMemory(ctx)
+}
+
+// checkSoleVoterAddress refuses a directory whose source could still start at the former address, and serve beside it.
+func (c *incarnation) checkSoleVoterAddress() error {
+	config, former := &c.node.config, c.node.directory.Identity().Address
+	if former == "" || former == config.Address || config.IsSourceGone {
+		return nil
+	}
+	return fmt.Errorf("data directory %s holds the only voter of a shard, and belongs to address %s, not %s: "+
+		"run 'driftproof node move --data-dir SOURCE --to %[3]s' on the directory that ran there, before you copy it; "+
+		"if no other copy will ever start, pass --source-is-gone instead", config.DataDirectory, former, config.Address)
+}
+
+// checkBootMemory returns an error if the disk lacks the last sync of a run that may have served in this boot.
+func (c *incarnation) checkBootMemory(ctx context.Context) error {
 	var record wire.PeerRecord
 	if err := record.UnmarshalVT(c.log.Metadata()); err != nil {
 		return fmt.Errorf("decode the Raft log's metadata: %w", err)
 	}
 	// No witness has boot ID 0, so runs includes none above the synced sequence number.
 	runs := lease.RunHistory(record.Runs).Append(0, uint64(c.log.SyncedSequence()))
-	bootMemoryError := c.checkBootMemory(ctx, runs)
-	// The peer's refusal takes precedence, because deleting the boot memory does not end it.
-	return cmp.Or(c.node.member.CheckOwnHistory(ctx, runs), bootMemoryError)
-}
-
-// checkBootMemory returns an error if runs lacks the sync in the boot memory, and the disk holds the only voter of a shard.
-func (c *incarnation) checkBootMemory(ctx context.Context, runs lease.RunHistory) error {
-	witness, _, err := c.bootMemory.Load()
-	if err != nil || runs.Includes(witness) {
+	witness, bootRecord, err := c.bootMemory.Load()
+	if err != nil || len(bootRecord.GetConfirmedSpans()) == 0 || runs.Includes(witness) {
 		return err
-	}
-	shards, err := c.engine.LoadShards()
-	if err != nil {
-		return err
-	}
-	if !slices.ContainsFunc(shards, func(stored mvcc.StoredShard) bool { return c.isSoleVoter(stored.State.Shard) }) {
-		return nil
 	}
 	refusal := fmt.Errorf("data directory %s lacks log sequence number %d, which this node has synced on this machine, and holds the only voter of a shard: "+
-		"restore the newest directory; if that is gone, or is this one after an older copy has run, accept the loss of the other copy's writes by deleting %s",
+		"restore the newest directory; to accept the loss of the other copy's writes, delete %s",
 		c.node.config.DataDirectory, witness.Sequence, c.bootMemory.GetPath())
 	// The disk may be from before the cluster grew. The later voters then refuse it, and the node rejoins (S4).
 	c.logger.Warn("checking whether the cluster has grown since this data directory was current", "cause", refusal)
-	for member := c.node.member; !member.IsFoundSmall(); {
-		if member.IsReplicated() {
-			return nil
-		}
-		if err := c.node.config.Runtime.Sleep(ctx, clusterSizePollInterval); err != nil {
-			return err
-		}
+	if err := c.node.member.ConfirmUnreplicated(ctx, runs); err != nil || !c.node.member.IsUnreplicated() {
+		return err
 	}
 	return refusal
 }
@@ -84,5 +90,5 @@ func (c *incarnation) refuseQuarantine(ctx context.Context, cause error) error {
 		return cause
 	}
 	// The result must not wrap cause, which isIdentityLost would match.
-	return cmp.Or(member.CheckOwnAddress(ctx, uint64(c.id)), errors.New(cause.Error()+"; "+membership.SoleVoterRollbackHint))
+	return cmp.Or(member.CheckOwnAddress(ctx, uint64(c.id)), errors.New(cause.Error()+"; "+soleVoterRollbackHint))
 }
