@@ -31,6 +31,9 @@ If the first node is decommissioned, the reservation ends and all shards move to
 A rollback of the first node is now a restore of the whole cluster. One comparison remains. Moving a replica exchanges frames, which leave an ordinary witness,
 and a copy from before the migration would bring back sole voters that now live elsewhere. Such a copy exits.
 
+**Cached routes.** A second node without replicas was expected to have no state that a restore contradicts. The first test on real processes failed with `shard 6 has no leader`:
+its router had cached an undone split, passed that on, and routers keep the highest generation. A router now takes a sole voter's own redirect whatever its generation, which also covers running clients.
+
 **Moves.** The first plan was a command that retires the source and prints a ticket for the copy. Binding the directory to the new address needs no ticket:
 the source and every later copy refuse all other addresses, and an address change in place is the same command. `--source-is-gone` covers a restore from a snapshot.
 It does not override a binding, because a flag that stays in a unit file would otherwise revive the source.

@@ -216,6 +216,22 @@ func (c *cache) insertRoute(route *wire.Route) {
 		}
 		route = combined
 	}
+	c.overwriteRoutes(overlapping, route)
+}
+
+// trustSoleVoter takes the route in a redirect from node whatever its generation, if node is the shard's only replica.
+// No other node can know better, and the cached route may be from before a restore of that node's disk.
+func (c *cache) trustSoleVoter(node keyspace.NodeID, route *wire.Route) {
+	if !isRouteValid(route) || len(route.Shard.Replicas) != 1 || route.Shard.Replicas[0].Node() != node {
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.overwriteRoutes(listOverlapping(c.writable, route.Shard.Span()), route.CloneVT())
+	c.routes.Store(c.writable.Clone())
+}
+
+func (c *cache) overwriteRoutes(overlapping []*wire.Route, route *wire.Route) {
 	for _, known := range overlapping {
 		c.writable.Delete(makeItem(known.Shard.StartKey, nil))
 		c.keepRemainder(known, keyspace.Span{Start: known.Shard.StartKey, End: route.Shard.StartKey})

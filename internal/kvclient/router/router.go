@@ -116,6 +116,9 @@ func (r *Router) deliverToLeader(ctx context.Context, request *wire.Request, cla
 			}
 			return delivery.conclude(response)
 		}
+		if response.GetCode() == wire.Code_CODE_REDIRECT {
+			r.cache.trustSoleVoter(node, response.Route)
+		}
 		search.observeRefusal(node, response)
 	}
 	return delivery.conclude(delivery.describeFailure(ctx))
