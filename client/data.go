@@ -37,6 +37,7 @@ func (t *Tenant) Get(ctx context.Context, key []byte, options ...ReadOption) (Re
 }
 
 // MultiGet reads keys at one timestamp, and returns one result for each, in order. An absent key is not an error.
+// Without [At] it is strictly serializable: the results were all current at one moment of the call.
 func (t *Tenant) MultiGet(ctx context.Context, keys [][]byte, options ...ReadOption) ([]Result, error) {
 	results, err := t.handle.MultiGet(ctx, keys, mergeReadOptions(options))
 	return convertSlice(results, func(result kvclient.Result) Result { return Result(result) }), wrapError(ctx, err)

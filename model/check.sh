@@ -24,6 +24,7 @@ list_cases() {
 	echo pass merge.pml MAX_REQUESTS=2
 	echo pass split.pml
 	echo pass release.pml MAX_LOSSES=4
+	echo pass multi_get.pml
 	if [[ $# == 1 ]]; then
 		echo pass lease.pml PROPERTY=CEILING MAX_TERM=3 REPLACED=0
 		echo pass lease.pml PROPERTY=CEILING MAX_TERM=3 REPLACED=2
@@ -54,6 +55,9 @@ list_cases() {
 	done
 	for mutant in NO_INQUIRY_ON_VOTE NO_INQUIRY_ON_REQUEST NO_REPEATED_RELEASE; do
 		echo fail release.pml MUTANT=$mutant
+	done
+	for mutant in NO_CHECK IGNORE_TOMBSTONES IGNORE_WATERMARK IGNORE_PENDING_WRITE CHECK_WITHOUT_AFTER ONE_SINCE_FOR_ALL; do
+		echo fail multi_get.pml MUTANT=$mutant
 	done
 }
 

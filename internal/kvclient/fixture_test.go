@@ -126,12 +126,24 @@ func (c *fakeCluster) Call(_ context.Context, _ string, request *wire.Request) (
 	case wire.Operation_OPERATION_CONTROL:
 		return c.executeControl(request)
 	case wire.Operation_OPERATION_READ_TIMESTAMP:
-		return &wire.Response{Timestamp: shard.issueTimestamp(request.After), Watermark: shard.watermark, Route: shard.route}, nil
+		return c.checkKeys(shard, request), nil
 	case wire.Operation_OPERATION_PUT, wire.Operation_OPERATION_DELETE:
 		return c.executeWrite(shard, request), nil
 	default:
 		return c.executeRead(shard, request), nil
 	}
+}
+
+func (c *fakeCluster) checkKeys(shard *fakeShard, request *wire.Request) *wire.Response {
+	response := &wire.Response{Timestamp: shard.issueTimestamp(request.After), Watermark: shard.watermark, Route: shard.route, HasCheckedKeys: true}
+	for index, checked := range request.CheckedKeys {
+		tenant := keyspace.TenantID(request.TenantId)
+		versions := c.versions[string(keyspace.MakeKey(tenant, checked.Key))]
+		if shard.route.Shard.Span().Contains(tenant, checked.Key) && (len(versions) == 0 || versions[0].Timestamp <= checked.Since) {
+			response.UnchangedIndexes = append(response.UnchangedIndexes, uint32(index))
+		}
+	}
+	return response
 }
 
 func (c *fakeCluster) executeWrite(shard *fakeShard, request *wire.Request) *wire.Response {

@@ -134,13 +134,19 @@ func (t *Tenant) readCurrent(ctx context.Context, allowLease bool, execute readF
 		if err != nil {
 			return wire.ErrorResponse(err), 0
 		}
-		if info.ID == fencedID {
-			// The deletion has not committed at timestamp, which is above the fence and so above every write.
-			return execute(ctx, readView{tenant: info.ID, createdAt: info.CreatedAt, at: timestamp, isResolved: true}), info.ID
+		if info.ID != fencedID {
+			if response := executeCurrent(ctx, info); !isFenced(response) {
+				return response, info.ID
+			}
+			continue
 		}
-		if response := executeCurrent(ctx, info); !isFenced(response) {
+		// The deletion has not committed at timestamp, which is above the fence and so above every write of its shard.
+		response := execute(ctx, readView{tenant: info.ID, createdAt: info.CreatedAt, at: timestamp, isResolved: true})
+		// Only a repeated multi-get meets a fence above timestamp.
+		if !isFenced(response) || hlc.Timestamp(response.Timestamp) <= timestamp {
 			return response, info.ID
 		}
+		after = hlc.Timestamp(response.Timestamp)
 	}
 }
 
@@ -187,20 +193,13 @@ func decodeResult(response *wire.Response) Result {
 }
 
 // readAtFreshTimestamp calls execute at view's timestamp. For a current view it first
-// takes a fresh one (T9) over all spans, so execute may read from several shards.
-func (t *Tenant) readAtFreshTimestamp(ctx context.Context, view readView, spans []keyspace.Span, execute readFunction) *wire.Response {
+// takes a fresh one (T9) over span, so execute may read from several shards.
+func (t *Tenant) readAtFreshTimestamp(ctx context.Context, view readView, span keyspace.Span, execute readFunction) *wire.Response {
 	if view.at == 0 {
-		db := t.session.db
-		timestamps, errs := make([]hlc.Timestamp, len(spans)), make([]error, len(spans))
-		db.runParallel(ctx, len(spans), func(index int) {
-			timestamps[index], errs[index] = db.router.ReadTimestamp(ctx, spans[index], view.after, view.allowLease)
-		})
-		for _, err := range errs {
-			if err != nil {
-				return wire.ErrorResponse(err)
-			}
+		var err error
+		if view.at, err = t.session.db.router.ReadTimestamp(ctx, span, view.after, view.allowLease); err != nil {
+			return wire.ErrorResponse(err)
 		}
-		view.at = slices.Max(timestamps)
 	}
 	response := execute(ctx, view)
 	if isFenced(response) {

@@ -209,7 +209,7 @@ func (t *Tenant) scanRange(ctx context.Context, view readView, query *ScanQuery,
 			return response
 		}
 	}
-	return t.readAtFreshTimestamp(ctx, view, []keyspace.Span{span}, func(ctx context.Context, view readView) *wire.Response {
+	return t.readAtFreshTimestamp(ctx, view, span, func(ctx context.Context, view readView) *wire.Response {
 		response := scanNextShard(ctx, view, keys)
 		for count := 1; count < maxRequestsPerPage && len(response.Items) == 0 && len(response.ResumeKey) > 0; count++ {
 			skipped := response

@@ -30,7 +30,7 @@ type Usage struct {
 // GetUsage makes the tenant's shards count their keys and bytes. It selects the timestamp as ScanPage does.
 func (t *Tenant) GetUsage(ctx context.Context, options ReadOptions) (Usage, error) {
 	totals, tenant := t.read(ctx, nil, options, func(ctx context.Context, view readView) *wire.Response {
-		return t.readAtFreshTimestamp(ctx, view, []keyspace.Span{keyspace.TenantSpan(view.tenant)}, t.session.db.measureTenant)
+		return t.readAtFreshTimestamp(ctx, view, keyspace.TenantSpan(view.tenant), t.session.db.measureTenant)
 	})
 	if err := totals.Err(); err != nil {
 		return Usage{}, err

@@ -12,6 +12,13 @@ const DefaultTimeout = 5 * time.Second
 // MaxAttemptTimeout bounds how long a node holds a request, whose caller may have abandoned it or lost its token.
 const MaxAttemptTimeout = time.Minute
 
+const (
+	// MaxCheckedKeys is the most checked_keys of a request.
+	MaxCheckedKeys = 1000
+	// MaxWriteHold bounds hold_ms, and with it the time for which readers can delay a write.
+	MaxWriteHold = 100 * time.Millisecond
+)
+
 // IsSheddable reports whether an overloaded node may refuse the request. The catalog's and
 // administrative requests are exempt, because cleanup and rebalancing must continue under overload.
 func (r *Request) IsSheddable() bool {
@@ -29,8 +36,14 @@ func (r *Request) IsWrite() bool {
 	return r.Operation == Operation_OPERATION_PUT || r.Operation == Operation_OPERATION_DELETE || r.Operation == Operation_OPERATION_ATOMIC_BATCH
 }
 
-// MeasurePayload returns the bytes of the value, and of the keys and values of the steps.
-func (r *Request) MeasurePayload() int { return len(r.Value) + measureSteps(r.Steps) }
+// MeasurePayload returns the bytes of the value, of the keys and values of the steps, and of the checked keys.
+func (r *Request) MeasurePayload() int {
+	byteCount := len(r.Value) + measureSteps(r.Steps)
+	for _, checked := range r.CheckedKeys {
+		byteCount += len(checked.Key)
+	}
+	return byteCount
+}
 
 // GetTimeout returns TimeoutMs as a duration of at most MaxAttemptTimeout. 0 selects the receiver's default.
 func (r *Request) GetTimeout() time.Duration {

@@ -41,6 +41,7 @@ const (
 	// at or after, resolved, limit -> timestamp, items, has_more.
 	Operation_OPERATION_HISTORY Operation = 5
 	// A current read of no data, which ignores fences. after -> timestamp, watermark, route.
+	// With checked_keys, reader_id, hold_ms -> timestamp, route, has_checked_keys, unchanged_indexes (T13).
 	Operation_OPERATION_READ_TIMESTAMP Operation = 6
 	// Catalog only: checks every step's condition, then writes all steps at one timestamp. It is not
 	// deduplicated, so a caller makes it conditional and rereads after CODE_OUTCOME_UNKNOWN.
@@ -408,6 +409,11 @@ type Request struct {
 	ReservedBytes uint32 `protobuf:"varint,330,opt,name=reserved_bytes,json=reservedBytes,proto3" json:"reserved_bytes,omitempty"`
 	// The ID of that ping. The large request has it before its key, where a node reads it before the value. A ping with it ends the reservation.
 	ReservationId uint64 `protobuf:"varint,331,opt,name=reservation_id,json=reservationId,proto3" json:"reservation_id,omitempty"`
+	// The keys that a timestamp read compares. Cluster version 3 ignores them.
+	CheckedKeys []*CheckedKey `protobuf:"bytes,130,rep,name=checked_keys,json=checkedKeys,proto3" json:"checked_keys,omitempty"`
+	// A timestamp read ends the hold of this reader, and then holds writes to checked_keys for up to hold_ms.
+	ReaderId      uint64 `protobuf:"fixed64,131,opt,name=reader_id,json=readerId,proto3" json:"reader_id,omitempty"`
+	HoldMs        uint32 `protobuf:"varint,132,opt,name=hold_ms,json=holdMs,proto3" json:"hold_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -708,6 +714,27 @@ func (x *Request) GetReservationId() uint64 {
 	return 0
 }
 
+func (x *Request) GetCheckedKeys() []*CheckedKey {
+	if x != nil {
+		return x.CheckedKeys
+	}
+	return nil
+}
+
+func (x *Request) GetReaderId() uint64 {
+	if x != nil {
+		return x.ReaderId
+	}
+	return 0
+}
+
+func (x *Request) GetHoldMs() uint32 {
+	if x != nil {
+		return x.HoldMs
+	}
+	return 0
+}
+
 // TransactionStep is a condition and a write on one key. Keys are distinct within a transaction.
 type TransactionStep struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -786,6 +813,59 @@ func (x *TransactionStep) GetExpectedTimestamp() uint64 {
 	return 0
 }
 
+// CheckedKey asks whether key has a version above since, tombstones included.
+type CheckedKey struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Since         uint64                 `protobuf:"fixed64,2,opt,name=since,proto3" json:"since,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckedKey) Reset() {
+	*x = CheckedKey{}
+	mi := &file_internal_wire_request_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckedKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckedKey) ProtoMessage() {}
+
+func (x *CheckedKey) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_request_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckedKey.ProtoReflect.Descriptor instead.
+func (*CheckedKey) Descriptor() ([]byte, []int) {
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *CheckedKey) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *CheckedKey) GetSince() uint64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
 type Item struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -798,7 +878,7 @@ type Item struct {
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_internal_wire_request_proto_msgTypes[2]
+	mi := &file_internal_wire_request_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -810,7 +890,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[2]
+	mi := &file_internal_wire_request_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -823,7 +903,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Item) GetKey() []byte {
@@ -868,7 +948,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_internal_wire_request_proto_msgTypes[3]
+	mi := &file_internal_wire_request_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -880,7 +960,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[3]
+	mi := &file_internal_wire_request_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -893,7 +973,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Route) GetShard() *Descriptor {
@@ -943,14 +1023,17 @@ type Response struct {
 	OmittedValueBytes uint32 `protobuf:"varint,50,opt,name=omitted_value_bytes,json=omittedValueBytes,proto3" json:"omitted_value_bytes,omitempty"`
 	SinceChecksum     uint64 `protobuf:"fixed64,40,opt,name=since_checksum,json=sinceChecksum,proto3" json:"since_checksum,omitempty"`
 	// The index of the first step whose condition failed. version_timestamp is its key's version, or 0 for none.
-	FailedStep    uint32 `protobuf:"varint,70,opt,name=failed_step,json=failedStep,proto3" json:"failed_step,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FailedStep uint32 `protobuf:"varint,70,opt,name=failed_step,json=failedStep,proto3" json:"failed_step,omitempty"`
+	// Set if the leader has compared checked_keys. unchanged_indexes then has those in its shard that certainly have no newer version.
+	HasCheckedKeys   bool     `protobuf:"varint,130,opt,name=has_checked_keys,json=hasCheckedKeys,proto3" json:"has_checked_keys,omitempty"`
+	UnchangedIndexes []uint32 `protobuf:"varint,131,rep,packed,name=unchanged_indexes,json=unchangedIndexes,proto3" json:"unchanged_indexes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_internal_wire_request_proto_msgTypes[4]
+	mi := &file_internal_wire_request_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -962,7 +1045,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[4]
+	mi := &file_internal_wire_request_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -975,7 +1058,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Response) GetId() uint64 {
@@ -1111,6 +1194,20 @@ func (x *Response) GetFailedStep() uint32 {
 	return 0
 }
 
+func (x *Response) GetHasCheckedKeys() bool {
+	if x != nil {
+		return x.HasCheckedKeys
+	}
+	return false
+}
+
+func (x *Response) GetUnchangedIndexes() []uint32 {
+	if x != nil {
+		return x.UnchangedIndexes
+	}
+	return nil
+}
+
 // Each frame of a stream from the Go client, or from a node's router, is a RequestBatch.
 type RequestBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1121,7 +1218,7 @@ type RequestBatch struct {
 
 func (x *RequestBatch) Reset() {
 	*x = RequestBatch{}
-	mi := &file_internal_wire_request_proto_msgTypes[5]
+	mi := &file_internal_wire_request_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1133,7 +1230,7 @@ func (x *RequestBatch) String() string {
 func (*RequestBatch) ProtoMessage() {}
 
 func (x *RequestBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[5]
+	mi := &file_internal_wire_request_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1146,7 +1243,7 @@ func (x *RequestBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestBatch.ProtoReflect.Descriptor instead.
 func (*RequestBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RequestBatch) GetRequests() []*Request {
@@ -1168,7 +1265,7 @@ type ResponseBatch struct {
 
 func (x *ResponseBatch) Reset() {
 	*x = ResponseBatch{}
-	mi := &file_internal_wire_request_proto_msgTypes[6]
+	mi := &file_internal_wire_request_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1180,7 +1277,7 @@ func (x *ResponseBatch) String() string {
 func (*ResponseBatch) ProtoMessage() {}
 
 func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[6]
+	mi := &file_internal_wire_request_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1193,7 +1290,7 @@ func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResponseBatch.ProtoReflect.Descriptor instead.
 func (*ResponseBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ResponseBatch) GetResponses() []*Response {
@@ -1222,7 +1319,7 @@ type ResponseChunk struct {
 
 func (x *ResponseChunk) Reset() {
 	*x = ResponseChunk{}
-	mi := &file_internal_wire_request_proto_msgTypes[7]
+	mi := &file_internal_wire_request_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1234,7 +1331,7 @@ func (x *ResponseChunk) String() string {
 func (*ResponseChunk) ProtoMessage() {}
 
 func (x *ResponseChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[7]
+	mi := &file_internal_wire_request_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1247,7 +1344,7 @@ func (x *ResponseChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResponseChunk.ProtoReflect.Descriptor instead.
 func (*ResponseChunk) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ResponseChunk) GetId() uint64 {
@@ -1291,7 +1388,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_internal_wire_request_proto_msgTypes[8]
+	mi := &file_internal_wire_request_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1303,7 +1400,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[8]
+	mi := &file_internal_wire_request_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1316,7 +1413,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Node) GetId() uint64 {
@@ -1382,7 +1479,7 @@ type Directory struct {
 
 func (x *Directory) Reset() {
 	*x = Directory{}
-	mi := &file_internal_wire_request_proto_msgTypes[9]
+	mi := &file_internal_wire_request_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1394,7 +1491,7 @@ func (x *Directory) String() string {
 func (*Directory) ProtoMessage() {}
 
 func (x *Directory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[9]
+	mi := &file_internal_wire_request_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1407,7 +1504,7 @@ func (x *Directory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directory.ProtoReflect.Descriptor instead.
 func (*Directory) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Directory) GetClusterId() string {
@@ -1442,8 +1539,7 @@ var File_internal_wire_request_proto protoreflect.FileDescriptor
 
 const file_internal_wire_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/request.proto\x12\x16driftproof.internal.v1\x1a\x19internal/wire/shard.proto\x1a\x1binternal/wire/version.proto\"\xc6\n" +
-	"\n" +
+	"\x1binternal/wire/request.proto\x12\x16driftproof.internal.v1\x1a\x19internal/wire/shard.proto\x1a\x1binternal/wire/version.proto\"\xc6\v\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12?\n" +
 	"\toperation\x18\x02 \x01(\x0e2!.driftproof.internal.v1.OperationR\toperation\x12\x19\n" +
@@ -1490,13 +1586,20 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x12checks_fence_first\x18\x1f \x01(\bR\x10checksFenceFirst\x12'\n" +
 	"\x10relay_to_node_id\x18  \x01(\x04R\rrelayToNodeId\x12&\n" +
 	"\x0ereserved_bytes\x18\xca\x02 \x01(\rR\rreservedBytes\x12&\n" +
-	"\x0ereservation_id\x18\xcb\x02 \x01(\x04R\rreservationIdJ\x04\b\x1b\x10\x1cJ\x04\b!\x10\"\"\xea\x01\n" +
+	"\x0ereservation_id\x18\xcb\x02 \x01(\x04R\rreservationId\x12F\n" +
+	"\fchecked_keys\x18\x82\x01 \x03(\v2\".driftproof.internal.v1.CheckedKeyR\vcheckedKeys\x12\x1c\n" +
+	"\treader_id\x18\x83\x01 \x01(\x06R\breaderId\x12\x18\n" +
+	"\ahold_ms\x18\x84\x01 \x01(\rR\x06holdMsJ\x04\b\x1b\x10\x1cJ\x04\b!\x10\"\"\xea\x01\n" +
 	"\x0fTransactionStep\x12?\n" +
 	"\toperation\x18\x01 \x01(\x0e2!.driftproof.internal.v1.OperationR\toperation\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12?\n" +
 	"\tcondition\x18\x04 \x01(\x0e2!.driftproof.internal.v1.ConditionR\tcondition\x12-\n" +
-	"\x12expected_timestamp\x18\x05 \x01(\x06R\x11expectedTimestamp\"f\n" +
+	"\x12expected_timestamp\x18\x05 \x01(\x06R\x11expectedTimestamp\"4\n" +
+	"\n" +
+	"CheckedKey\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
+	"\x05since\x18\x02 \x01(\x06R\x05since\"f\n" +
 	"\x04Item\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1c\n" +
@@ -1505,7 +1608,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x05Route\x128\n" +
 	"\x05shard\x18\x01 \x01(\v2\".driftproof.internal.v1.DescriptorR\x05shard\x12$\n" +
 	"\x0eleader_node_id\x18\x02 \x01(\x04R\fleaderNodeId\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\x93\x05\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\xec\x05\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x120\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x1c.driftproof.internal.v1.CodeR\x04code\x12\x18\n" +
@@ -1530,7 +1633,9 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x13omitted_value_bytes\x182 \x01(\rR\x11omittedValueBytes\x12%\n" +
 	"\x0esince_checksum\x18( \x01(\x06R\rsinceChecksum\x12\x1f\n" +
 	"\vfailed_step\x18F \x01(\rR\n" +
-	"failedStep\"K\n" +
+	"failedStep\x12)\n" +
+	"\x10has_checked_keys\x18\x82\x01 \x01(\bR\x0ehasCheckedKeys\x12,\n" +
+	"\x11unchanged_indexes\x18\x83\x01 \x03(\rR\x10unchangedIndexes\"K\n" +
 	"\fRequestBatch\x12;\n" +
 	"\brequests\x18\x01 \x03(\v2\x1f.driftproof.internal.v1.RequestR\brequests\"\x8c\x01\n" +
 	"\rResponseBatch\x12>\n" +
@@ -1626,45 +1731,47 @@ func file_internal_wire_request_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_request_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_wire_request_proto_goTypes = []any{
 	(Operation)(0),          // 0: driftproof.internal.v1.Operation
 	(Condition)(0),          // 1: driftproof.internal.v1.Condition
 	(Code)(0),               // 2: driftproof.internal.v1.Code
 	(*Request)(nil),         // 3: driftproof.internal.v1.Request
 	(*TransactionStep)(nil), // 4: driftproof.internal.v1.TransactionStep
-	(*Item)(nil),            // 5: driftproof.internal.v1.Item
-	(*Route)(nil),           // 6: driftproof.internal.v1.Route
-	(*Response)(nil),        // 7: driftproof.internal.v1.Response
-	(*RequestBatch)(nil),    // 8: driftproof.internal.v1.RequestBatch
-	(*ResponseBatch)(nil),   // 9: driftproof.internal.v1.ResponseBatch
-	(*ResponseChunk)(nil),   // 10: driftproof.internal.v1.ResponseChunk
-	(*Node)(nil),            // 11: driftproof.internal.v1.Node
-	(*Directory)(nil),       // 12: driftproof.internal.v1.Directory
-	(*Descriptor)(nil),      // 13: driftproof.internal.v1.Descriptor
-	(*Build)(nil),           // 14: driftproof.internal.v1.Build
+	(*CheckedKey)(nil),      // 5: driftproof.internal.v1.CheckedKey
+	(*Item)(nil),            // 6: driftproof.internal.v1.Item
+	(*Route)(nil),           // 7: driftproof.internal.v1.Route
+	(*Response)(nil),        // 8: driftproof.internal.v1.Response
+	(*RequestBatch)(nil),    // 9: driftproof.internal.v1.RequestBatch
+	(*ResponseBatch)(nil),   // 10: driftproof.internal.v1.ResponseBatch
+	(*ResponseChunk)(nil),   // 11: driftproof.internal.v1.ResponseChunk
+	(*Node)(nil),            // 12: driftproof.internal.v1.Node
+	(*Directory)(nil),       // 13: driftproof.internal.v1.Directory
+	(*Descriptor)(nil),      // 14: driftproof.internal.v1.Descriptor
+	(*Build)(nil),           // 15: driftproof.internal.v1.Build
 }
 var file_internal_wire_request_proto_depIdxs = []int32{
 	0,  // 0: driftproof.internal.v1.Request.operation:type_name -> driftproof.internal.v1.Operation
 	1,  // 1: driftproof.internal.v1.Request.condition:type_name -> driftproof.internal.v1.Condition
 	4,  // 2: driftproof.internal.v1.Request.steps:type_name -> driftproof.internal.v1.TransactionStep
-	0,  // 3: driftproof.internal.v1.TransactionStep.operation:type_name -> driftproof.internal.v1.Operation
-	1,  // 4: driftproof.internal.v1.TransactionStep.condition:type_name -> driftproof.internal.v1.Condition
-	13, // 5: driftproof.internal.v1.Route.shard:type_name -> driftproof.internal.v1.Descriptor
-	2,  // 6: driftproof.internal.v1.Response.code:type_name -> driftproof.internal.v1.Code
-	5,  // 7: driftproof.internal.v1.Response.items:type_name -> driftproof.internal.v1.Item
-	6,  // 8: driftproof.internal.v1.Response.route:type_name -> driftproof.internal.v1.Route
-	3,  // 9: driftproof.internal.v1.RequestBatch.requests:type_name -> driftproof.internal.v1.Request
-	7,  // 10: driftproof.internal.v1.ResponseBatch.responses:type_name -> driftproof.internal.v1.Response
-	10, // 11: driftproof.internal.v1.ResponseBatch.chunk:type_name -> driftproof.internal.v1.ResponseChunk
-	14, // 12: driftproof.internal.v1.Node.build:type_name -> driftproof.internal.v1.Build
-	6,  // 13: driftproof.internal.v1.Directory.routes:type_name -> driftproof.internal.v1.Route
-	11, // 14: driftproof.internal.v1.Directory.nodes:type_name -> driftproof.internal.v1.Node
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	5,  // 3: driftproof.internal.v1.Request.checked_keys:type_name -> driftproof.internal.v1.CheckedKey
+	0,  // 4: driftproof.internal.v1.TransactionStep.operation:type_name -> driftproof.internal.v1.Operation
+	1,  // 5: driftproof.internal.v1.TransactionStep.condition:type_name -> driftproof.internal.v1.Condition
+	14, // 6: driftproof.internal.v1.Route.shard:type_name -> driftproof.internal.v1.Descriptor
+	2,  // 7: driftproof.internal.v1.Response.code:type_name -> driftproof.internal.v1.Code
+	6,  // 8: driftproof.internal.v1.Response.items:type_name -> driftproof.internal.v1.Item
+	7,  // 9: driftproof.internal.v1.Response.route:type_name -> driftproof.internal.v1.Route
+	3,  // 10: driftproof.internal.v1.RequestBatch.requests:type_name -> driftproof.internal.v1.Request
+	8,  // 11: driftproof.internal.v1.ResponseBatch.responses:type_name -> driftproof.internal.v1.Response
+	11, // 12: driftproof.internal.v1.ResponseBatch.chunk:type_name -> driftproof.internal.v1.ResponseChunk
+	15, // 13: driftproof.internal.v1.Node.build:type_name -> driftproof.internal.v1.Build
+	7,  // 14: driftproof.internal.v1.Directory.routes:type_name -> driftproof.internal.v1.Route
+	12, // 15: driftproof.internal.v1.Directory.nodes:type_name -> driftproof.internal.v1.Node
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_request_proto_init() }
@@ -1680,7 +1787,7 @@ func file_internal_wire_request_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_request_proto_rawDesc), len(file_internal_wire_request_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

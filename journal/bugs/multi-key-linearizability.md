@@ -19,3 +19,5 @@ A current read of several shards takes the highest of their timestamps before it
 
 **Change.** The manual and the API's comments now state what holds: each key is linearizable, and the keys are at one timestamp. Writes that must be seen in order need a session.
 The behaviour is unchanged, and `TestMultiGetKeepsTheRealTimeOrderOfUnrelatedWrites` in `internal/kv` shows it as an expected failure.
+
+**Later.** A current multi-get is now [strictly serializable](../decisions/strict-multi-get.md), by the second and fourth options together. Scans are unchanged.

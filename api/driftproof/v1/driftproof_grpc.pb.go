@@ -87,7 +87,7 @@ type DriftproofClient interface {
 	WriteAtomic(ctx context.Context, in *WriteAtomicRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	// Reads a key. An absent key is key_not_found, with the read's timestamp in ErrorInfo.metadata["timestamp"].
 	Get(ctx context.Context, in *GetRequest, opts ...grpc.CallOption) (*GetResponse, error)
-	// Reads several keys at one timestamp.
+	// Reads several keys at one timestamp. Without at, their values were all current at one moment of the call.
 	MultiGet(ctx context.Context, in *MultiGetRequest, opts ...grpc.CallOption) (*MultiGetResponse, error)
 	// Reads one page of keys in bytewise order. All pages of a scan are at one timestamp.
 	Scan(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (*ScanResponse, error)
@@ -356,7 +356,7 @@ type DriftproofServer interface {
 	WriteAtomic(context.Context, *WriteAtomicRequest) (*WriteResponse, error)
 	// Reads a key. An absent key is key_not_found, with the read's timestamp in ErrorInfo.metadata["timestamp"].
 	Get(context.Context, *GetRequest) (*GetResponse, error)
-	// Reads several keys at one timestamp.
+	// Reads several keys at one timestamp. Without at, their values were all current at one moment of the call.
 	MultiGet(context.Context, *MultiGetRequest) (*MultiGetResponse, error)
 	// Reads one page of keys in bytewise order. All pages of a scan are at one timestamp.
 	Scan(context.Context, *ScanRequest) (*ScanResponse, error)

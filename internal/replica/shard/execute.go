@@ -64,6 +64,8 @@ func (read Read) fetch(reader *mvcc.Reader) (response *wire.Response, err error)
 			return response, read.measurement.measureSizes(reader)
 		}
 		return read.fetchScanPage(reader)
+	case wire.Operation_OPERATION_READ_TIMESTAMP:
+		return read.checkKeys(reader)
 	case wire.Operation_OPERATION_HISTORY:
 		return read.fetchHistoryPage(reader)
 	case wire.Operation_OPERATION_CHECKSUM:

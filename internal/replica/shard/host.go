@@ -88,7 +88,9 @@ type Call struct {
 	firstClock hlc.Timestamp
 	// parkedUntil limits the wait for an election; it is 0 before the first wait.
 	parkedUntil time.Duration
-	isFinished  bool
+	// heldUntil limits the wait for write holds; it is 0 before the first wait.
+	heldUntil  time.Duration
+	isFinished bool
 }
 
 // Finish answers the call, unless it has been answered already.

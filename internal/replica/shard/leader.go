@@ -20,6 +20,9 @@ type leadership struct {
 
 	// writes wait to be evaluated and proposed, in arrival order.
 	writes []*Call
+	// heldWrites wait for writeHolds.
+	heldWrites []*Call
+	writeHolds writeHolds
 	pipeline
 	readQueue
 }
@@ -35,7 +38,7 @@ func newLeadership(data *shardData, member *consensus.Member, leader *consensus.
 func (l *leadership) isServing() bool { return l != nil && l.Phase == consensus.PhaseServing }
 
 func (l *leadership) hasCalls() bool {
-	return len(l.writes)+len(l.stamper.blocked)+len(l.proposals)+len(l.unconfirmed)+len(l.rounds)+len(l.admissible) > 0 || l.groups.hasWork()
+	return len(l.writes)+len(l.heldWrites)+len(l.writeHolds.byID)+len(l.stamper.blocked)+len(l.proposals)+len(l.unconfirmed)+len(l.rounds)+len(l.admissible) > 0 || l.groups.hasWork()
 }
 
 // endLeadership answers proposed writes as unknown, since a successor may still commit them, and redirects all other calls.
@@ -61,6 +64,7 @@ func (r *Replica) endLeadership(successor keyspace.NodeID) {
 // removeWaitingCalls deletes the calls that remove selects from every queue of unproposed calls.
 func (l *leadership) removeWaitingCalls(remove func(*Call) bool) {
 	l.writes = slices.DeleteFunc(l.writes, remove)
+	l.heldWrites = slices.DeleteFunc(l.heldWrites, remove)
 	l.stamper.blocked = slices.DeleteFunc(l.stamper.blocked, func(blocked blockedCall) bool { return remove(blocked.call) })
 	l.unconfirmed = slices.DeleteFunc(l.unconfirmed, remove)
 	l.admissible = slices.DeleteFunc(l.admissible, remove)
@@ -75,6 +79,8 @@ func (l *leadership) removeWaitingCalls(remove func(*Call) bool) {
 func (r *Replica) tickLeader() {
 	l := r.leader
 	r.expireCalls()
+	l.writeHolds.removeExpired(r.now())
+	l.unblockHeldWrites()
 	l.unblock()
 	switch {
 	case !l.Tick():

@@ -104,6 +104,7 @@ func (r *Replica) admitRead(call *Call) {
 	if !l.stamper.acquire(call, given, timestamp) {
 		return
 	}
+	r.updateWriteHold(call)
 	read := r.newRead(call, timestamp)
 	// safeguard: pending-write-wait
 	if awaited := r.findAwaitedProposal(&read); awaited != nil {
@@ -127,7 +128,7 @@ func (r *Replica) findAwaitedProposal(read *Read) *proposal {
 	}
 	switch request.Operation {
 	case wire.Operation_OPERATION_READ_TIMESTAMP:
-		return nil
+		return l.findCheckedProposal(read.Call)
 	case wire.Operation_OPERATION_SCAN:
 		return l.proposals[len(l.proposals)-1]
 	}
@@ -193,6 +194,9 @@ func (r *Replica) startRead(read Read) {
 	switch operation := call.Request.Operation; {
 	case read.view != r.view:
 		r.host.Redirect(call)
+	case len(call.Request.CheckedKeys) > 0:
+		read.route = r.makeRoute()
+		r.host.StartRead(read)
 	case operation == wire.Operation_OPERATION_READ_TIMESTAMP:
 		call.Finish(&wire.Response{Timestamp: uint64(read.Timestamp), Watermark: r.state.Watermark, Route: r.makeRoute()})
 	// The fence precedes the watermark, which does not apply to a successor of the same name (N3).

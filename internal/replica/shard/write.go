@@ -65,6 +65,9 @@ func (r *Replica) evaluate(call *Call, p *proposal, isDiskFull bool) error {
 	case dependsOnSplitOffShard(call) && r.awaitsSplitOffShard():
 		l.stamper.blocked = append(l.stamper.blocked, blockedCall{call: call, awaitsSplitOffShard: true})
 		return nil
+	case l.writeHolds.delaysWrite(call, r.now()):
+		l.heldWrites = append(l.heldWrites, call)
+		return nil
 	case isDescriptorChange(request.Operation):
 		r.evaluateDescriptorChange(call, p)
 		return nil

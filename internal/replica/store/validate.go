@@ -20,6 +20,21 @@ func validateLengths(request *wire.Request) error {
 	if length := len(request.RequestId); length > len(keyspace.RequestID{}) {
 		return wire.Errorf(wire.Code_CODE_TOO_LARGE, "request_id has %d bytes; the limit is %d", length, len(keyspace.RequestID{}))
 	}
+	return validateCheckedKeys(request)
+}
+
+func validateCheckedKeys(request *wire.Request) error {
+	switch count := len(request.CheckedKeys); {
+	case count > wire.MaxCheckedKeys:
+		return wire.Errorf(wire.Code_CODE_TOO_LARGE, "checked_keys has %d keys; the limit is %d", count, wire.MaxCheckedKeys)
+	case count > 0 && (request.Operation != wire.Operation_OPERATION_READ_TIMESTAMP || request.At != 0 || request.TenantId == uint64(keyspace.CatalogTenant)):
+		return wire.InvalidArgumentf("only a current timestamp read of a tenant takes checked_keys")
+	}
+	for _, checked := range request.CheckedKeys {
+		if err := wire.ValidateKeyValue(checked.Key, nil); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 

@@ -22,8 +22,10 @@ var unrestrictedFields = map[protoreflect.Name]string{
 		request_id first_attempt is_first_attempt condition expected_timestamp checks_fence_first
 		require_quorum allow_lease allow_follower max_value_bytes history_before
 		end_key limit since reverse keys_only usage_only with_checksums
+		checked_keys reader_id hold_ms
 		resolved`, // authorizeRequest clears resolved for a tenant's token.
 	"TransactionStep":       "operation key value condition expected_timestamp",
+	"CheckedKey":            "key since",
 	"ControlRequest":        "after request_id",
 	"ResolveTenantRequest":  "name at",
 	"CreateSnapshotRequest": "tenant_id ttl_ms at after_is_fresh exact",

@@ -138,6 +138,14 @@ func (r *Reader) GetBounded(tenant keyspace.TenantID, key []byte, at hlc.Timesta
 	return Version{Timestamp: entry.timestamp, Value: value}, 0, true, nil
 }
 
+// HasVersionBetween reports whether key has a version or a tombstone above since, and at or below at.
+func (r *Reader) HasVersionBetween(tenant keyspace.TenantID, key []byte, since, at hlc.Timestamp) (bool, error) {
+	if !r.seekVersion(tenant, key, at) {
+		return false, r.getError()
+	}
+	return decodeSuffix(r.iterator.Key()).timestamp > since, nil
+}
+
 // GetTimestamp returns the timestamp of key's newest version, or 0 if there is none or it is a tombstone.
 func (r *Reader) GetTimestamp(tenant keyspace.TenantID, key []byte) (hlc.Timestamp, error) {
 	if !r.seekVersion(tenant, key, hlc.Max) {

@@ -37,7 +37,9 @@ const (
 type probe struct {
 	operator *localcluster.Operator
 	// router sends the writes. It has seen no read, so its first_attempt cannot lift a write above one.
-	router  *router.Router
+	router *router.Router
+	// client sends the multi-gets.
+	client  *client.Client
 	writer  *history.Writer
 	origin  time.Time
 	tenants []client.TenantInfo
@@ -49,7 +51,7 @@ func formatProbeKey(index int) []byte { return fmt.Appendf(nil, "key-%02d", inde
 
 // openProbe creates the tenants and the history file at path. The caller closes p.writer.
 func openProbe(ctx context.Context, c *cluster, path string) (p *probe, err error) {
-	p = &probe{operator: c.operator, origin: time.Now()}
+	p = &probe{operator: c.operator, client: c.client, origin: time.Now()}
 	p.router = router.New(router.Config{Caller: c.operator.Pool, Runtime: task.System{}, Seeds: c.Endpoints()})
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
@@ -94,7 +96,9 @@ func (p *probe) execute(ctx context.Context, random *rand.Rand) {
 	defer cancel()
 	tenant := p.tenants[random.IntN(len(p.tenants))]
 	key := keyspace.MakeKey(tenant.ID, formatProbeKey(random.IntN(probeKeyCount)))
-	switch draw := random.IntN(10); {
+	switch draw := random.IntN(11); {
+	case draw == 10:
+		p.contendForKeys(ctx, random, tenant)
 	case draw < 4:
 		p.put(ctx, key, binary.BigEndian.AppendUint64(nil, random.Uint64()))
 	case draw < 7:
@@ -106,6 +110,28 @@ func (p *probe) execute(ctx context.Context, random *rand.Rand) {
 		at := max(hlc.FromTime(time.Now().Add(-drawDuration(random, 0, 2*retention))), tenant.CreatedAt)
 		_ = p.get(ctx, key, &history.Record{At: at}, p.drawReplica(random, key))
 	}
+}
+
+// contendForKeys reads all keys of tenant together, while it writes two of them one after the other.
+func (p *probe) contendForKeys(ctx context.Context, random *rand.Rand, tenant client.TenantInfo) {
+	keys := make([][]byte, probeKeyCount)
+	for index := range keys {
+		keys[index] = formatProbeKey(index)
+	}
+	var reader sync.WaitGroup
+	reader.Go(func() {
+		r := &history.Record{Kind: history.KindMultiGet, Tenant: tenant.ID, Invoked: p.readTime(), Detail: &history.Detail{}}
+		results, err := p.client.OpenTenant(tenant).MultiGet(ctx, keys)
+		r.Code, r.Returned = wire.CodeOf(err), p.readTime()
+		for index, result := range results {
+			r.Timestamp, r.Items = result.Timestamp, append(r.Items, history.Item{Key: string(keys[index]), Timestamp: result.Version, Digest: xxhash.Sum64(result.Value)})
+		}
+		p.writer.Finish(0, r)
+	})
+	for range 2 {
+		p.put(ctx, keyspace.MakeKey(tenant.ID, keys[random.IntN(len(keys))]), binary.BigEndian.AppendUint64(nil, random.Uint64()))
+	}
+	reader.Wait()
 }
 
 // drawReplica returns a node with a replica of key's shard, or 0 if no route is cached.

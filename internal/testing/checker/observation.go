@@ -59,6 +59,10 @@ func (t *tenant) visitObservations(visit func(*key, observation)) {
 			t.visitScanPage(r, visit)
 		case history.KindHistory:
 			t.visitHistoryPage(r, visit)
+		case history.KindMultiGet:
+			for _, item := range r.Items {
+				visit(t.findKey(item.Key), observeItem(r, r.Timestamp, item))
+			}
 		default:
 		}
 	}
@@ -151,6 +155,7 @@ func findMalformation(r *history.Record) string {
 		if r.Code == wire.Code_CODE_OK && r.Version == 0 {
 			return "a get returned a value without a version"
 		}
+	case r.Kind == history.KindMultiGet:
 	case r.Kind == history.KindScan:
 		items := listAscendingItems(r)
 		for i, item := range items {

@@ -108,6 +108,8 @@ func (t *tenant) checkCurrentRead(r *history.Record) {
 	switch r.Kind {
 	case history.KindGet, history.KindHistory:
 		t.checkKeyIsCurrent(t.findKey(r.Key), r)
+	case history.KindMultiGet:
+		t.checkMultiGet(r)
 	default:
 		if t.completions.findHighestBefore(r.Invoked, t.options).timestamp <= r.Timestamp && !t.hasUnknownDeletes {
 			return
@@ -116,6 +118,30 @@ func (t *tenant) checkCurrentRead(r *history.Record) {
 			if !t.checkKeyIsCurrent(k, r) {
 				return
 			}
+		}
+	}
+}
+
+// checkMultiGet also requires that r omits no write which had completed before one that it shows was invoked (T13).
+func (t *tenant) checkMultiGet(r *history.Record) {
+	var latest *write
+	for _, item := range r.Items {
+		k := t.findKey(item.Key)
+		if !t.checkKeyIsCurrent(k, r) {
+			return
+		}
+		if w := k.findVisible(r.Timestamp); w != nil && (latest == nil || w.Invoked > latest.Invoked) {
+			latest = w
+		}
+	}
+	if latest == nil {
+		return
+	}
+	for _, item := range r.Items {
+		if omitted := t.findKey(item.Key).completions.findHighestBefore(latest.Invoked, t.options); omitted.timestamp > r.Timestamp {
+			t.results.violate(CurrentReads, fmt.Sprintf("a current multi-get showed %s of key %q, but omitted version %d of key %q, which had completed before that write began",
+				describeVersion(latest), latest.Key, omitted.timestamp, item.Key), omitted.record, latest.Record, r)
+			return
 		}
 	}
 }

@@ -23,7 +23,8 @@ const (
 	Cleanup
 	// ClockBound means that no timestamp is further from real time than the bound.
 	ClockBound
-	// CurrentReads means that a read without a timestamp shows every write that completed before it.
+	// CurrentReads means that a read without a timestamp shows every write that completed before it,
+	// and that such a multi-get shows writes in their real order.
 	CurrentReads
 	// Linearizability is the optional per-key check that does not trust the store's timestamps.
 	Linearizability

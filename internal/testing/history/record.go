@@ -42,12 +42,15 @@ const (
 	KindWatermark
 	// KindUsage is Tenant, At, After -> Timestamp, Usage. The history must cover every key of the tenant.
 	KindUsage
+	// KindMultiGet is Tenant, At, After -> Timestamp, Items. It has an item for each key, whose Timestamp is zero for an absent one.
+	KindMultiGet
 )
 
 var kindNames = [...]string{
 	KindPut: "put", KindDelete: "delete", KindGet: "get", KindScan: "scan", KindHistory: "history",
 	KindCreateTenant: "create_tenant", KindResolveTenant: "resolve_tenant", KindDeleteTenant: "delete_tenant",
 	KindCreateSnapshot: "create_snapshot", KindDeleteSnapshot: "delete_snapshot", KindWatermark: "watermark", KindUsage: "usage",
+	KindMultiGet: "multi_get",
 }
 
 // IsValid reports whether k is one of the declared kinds.
@@ -58,7 +61,7 @@ func (k Kind) IsWrite() bool { return k == KindPut || k == KindDelete }
 
 // IsRead reports whether k reads keys at a timestamp.
 func (k Kind) IsRead() bool {
-	return k == KindGet || k == KindScan || k == KindHistory || k == KindUsage
+	return k == KindGet || k == KindScan || k == KindHistory || k == KindUsage || k == KindMultiGet
 }
 
 // HasDetail reports whether a record of kind k needs a Detail.

@@ -50,6 +50,24 @@ func (c *Client) Get(tenant kvclient.TenantInfo, key string, read Read) *history
 	return c.addRead(tenant, r)
 }
 
+// MultiGet reads keys together.
+func (c *Client) MultiGet(tenant kvclient.TenantInfo, read Read, keys ...string) *history.Record {
+	r := &history.Record{Kind: history.KindMultiGet, Tenant: tenant.ID, At: read.At, Detail: &history.Detail{}}
+	requested := make([][]byte, len(keys))
+	for index, key := range keys {
+		requested[index] = []byte(key)
+	}
+	c.execute(r, func(ctx context.Context) error {
+		results, err := c.openTenant(tenant).MultiGet(ctx, requested, read.getOptions())
+		for index, result := range results {
+			r.Timestamp, r.Items = result.Timestamp, append(r.Items, history.Item{Key: keys[index], Timestamp: result.Version, Digest: xxhash.Sum64(result.Value)})
+		}
+		return err
+	})
+	c.cluster.counts["multi-get "+r.Code.Name()]++
+	return c.addRead(tenant, r)
+}
+
 // GetFromNode reads key from node's own replica.
 func (c *Client) GetFromNode(node *Node, tenant kvclient.TenantInfo, key string, read Read) *history.Record {
 	request := &wire.Request{

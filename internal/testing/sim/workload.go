@@ -45,6 +45,7 @@ var allOperations = []action[*worker]{
 	{weight: 3, run: (*worker).scanChanges},
 	{weight: 2, run: (*worker).holdExactSnapshot},
 	{weight: 2, run: (*worker).readUsage},
+	{weight: 4, run: (*worker).contendForKeys},
 }
 
 func (w *worker) prepare() {
@@ -140,6 +141,21 @@ func (w *worker) contendForKey() {
 			default:
 				write.Condition = drawElement(w.random, wire.Condition_CONDITION_NONE, wire.Condition_CONDITION_ABSENT)
 				w.observe(client.Write(tenant, key, write))
+			}
+		}
+	})
+}
+
+// contendForKeys overlaps multi-gets with consecutive writes to their keys that share no session.
+func (w *worker) contendForKeys() {
+	tenant, handle, keys := w.drawTenant(), w.drawHandle(), []string{w.drawKey(), w.drawKey(), w.drawKey()}
+	task.RunParallel(&w.driver, 3, 3, func(index int) {
+		for range 3 {
+			if index == 0 {
+				w.client.MultiGet(drawElement(w.random, tenant, tenant, handle), drawElement(w.random, Read{}, w.drawCurrentRead(), w.drawPastRead()), keys...)
+			} else {
+				w.client.clone().Write(tenant, drawElement(w.random, keys...), w.drawWrite())
+				w.Sleep(time.Microsecond) // The checker orders no calls that touch in time.
 			}
 		}
 	})

@@ -1,0 +1,115 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// writeHolds delays the writes to keys that a repeated multi-get is reading (T13). It is only in the leader's memory
+// and may end at any time, because the multi-get checks its keys afterwards: a hold affects progress, and no result.
+type writeHolds struct {
+	byID map[writeHoldID]writeHold
+	// holdCounts maps a key's hash to the number of its holds.
+	holdCounts map[uint64]int
+	// latestExpiry is at or above every hold's expiry, and at most wire.MaxWriteHold ahead.
+	latestExpiry time.Duration
+	// flushAt is when all writes that wait now proceed, even if later readers hold their keys. One common
+	// time lets those readers succeed between two flushes, where separate times would interrupt them all.
+	flushAt time.Duration
+}
+
+type writeHoldID struct {
+	tenant keyspace.TenantID
+	reader uint64
+}
+
+type writeHold struct {
+	keyHashes []uint64
+	expiry    time.Duration
+}
+
+// updateWriteHold ends the previous hold of call's reader, and starts the one that call asks for.
+// call has its timestamp, so the writes that this releases are stamped above it.
+func (r *Replica) updateWriteHold(call *Call) {
+	holds, request := &r.leader.writeHolds, call.Request
+	if len(request.CheckedKeys) == 0 {
+		return
+	}
+	id := writeHoldID{call.tenant(), request.ReaderId}
+	if holds.remove(id) {
+		r.leader.unblockHeldWrites()
+	}
+	if request.HoldMs == 0 {
+		return
+	}
+	if holds.byID == nil {
+		holds.byID, holds.holdCounts = map[writeHoldID]writeHold{}, map[uint64]int{}
+	}
+	hold := writeHold{expiry: r.now() + min(time.Duration(request.HoldMs)*time.Millisecond, wire.MaxWriteHold)}
+	for _, checked := range request.CheckedKeys {
+		keyHash := hashKey(id.tenant, checked.Key)
+		hold.keyHashes = append(hold.keyHashes, keyHash)
+		holds.holdCounts[keyHash]++
+	}
+	holds.byID[id], holds.latestExpiry = hold, max(holds.latestExpiry, hold.expiry)
+}
+
+// remove reports whether the hold existed.
+func (h *writeHolds) remove(id writeHoldID) bool {
+	hold, isFound := h.byID[id]
+	if !isFound {
+		return false
+	}
+	for _, keyHash := range hold.keyHashes {
+		if h.holdCounts[keyHash]--; h.holdCounts[keyHash] == 0 {
+			delete(h.holdCounts, keyHash)
+		}
+	}
+	if delete(h.byID, id); len(h.byID) == 0 {
+		*h = writeHolds{}
+	}
+	return true
+}
+
+// removeExpired does not depend on the order of the map.
+func (h *writeHolds) removeExpired(now time.Duration) {
+	for id, hold := range h.byID {
+		if hold.expiry <= now {
+			h.remove(id)
+		}
+	}
+}
+
+// delaysWrite reports whether call must wait. Its first wait fixes the end of all, within half of its remaining time.
+func (h *writeHolds) delaysWrite(call *Call, now time.Duration) bool {
+	if len(h.byID) == 0 || !call.Request.IsWrite() || !h.coversWrite(call) {
+		return false
+	}
+	// safeguard: T13-hold-limit
+	if call.heldUntil == 0 {
+		if h.flushAt <= now {
+			h.flushAt = h.latestExpiry
+		}
+		call.heldUntil = min(h.flushAt, now+(call.Deadline-now)/2)
+	}
+	// safeguard: T13-hold
+	return now < call.heldUntil
+}
+
+func (h *writeHolds) coversWrite(call *Call) bool {
+	for _, step := range call.Request.Steps {
+		if h.holdCounts[hashKey(call.tenant(), step.Key)] > 0 {
+			return true
+		}
+	}
+	return h.holdCounts[hashKey(call.tenant(), call.Request.Key)] > 0
+}
+
+// unblockHeldWrites lets the held writes try again, ahead of newer ones.
+func (l *leadership) unblockHeldWrites() {
+	if len(l.heldWrites) > 0 {
+		l.writes, l.heldWrites = append(l.heldWrites, l.writes...), nil
+	}
+}
