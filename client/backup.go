@@ -14,7 +14,7 @@ func (t *Tenant) SplitScan() []ScanQuery {
 }
 
 // WithChecksums makes [Tenant.ScanPage] return checksums of the writes whose values the page's key range shows at the
-// read timestamp and at Since. Their sums over all pages do not depend on page or shard boundaries. If one scan's sum
+// read timestamp and at UncheckedSince. Their sums over all pages do not depend on page or shard boundaries. If one scan's sum
 // of SinceChecksum is not an earlier scan's sum of Checksum at that timestamp, the cluster was rolled back in between.
 func WithChecksums() ReadOption { return ReadOption{withChecksums: true} }
 

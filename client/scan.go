@@ -12,10 +12,15 @@ import (
 // ScanQuery selects the keys that have Prefix and lie in [Start, End). An empty field does not restrict.
 type ScanQuery struct {
 	Prefix, Start, End []byte
-	// Since, if not 0, selects the net change of each key between Since and the read timestamp: its new value, or a
-	// tombstone if it had a value at Since. It fails with [ErrBelowWatermark] if garbage collection has passed Since,
-	// and with [ErrInvalidArgument] if another tenant had the name then.
-	Since Timestamp
+	// WithCursor makes the last page of [Tenant.ScanPage] return a Cursor. It excludes IsReverse and UncheckedSince.
+	WithCursor bool
+	// Cursor, if not empty, selects the net change of each key since the scan of the same range that returned it: the key's
+	// new value, or a tombstone if it had a value then. It implies WithCursor. Any page can fail with [ErrHistoryChanged]
+	// or [ErrBelowWatermark], so apply the changes only after the last one.
+	Cursor string
+	// UncheckedSince, if not 0, selects the net changes since that timestamp, and does not detect a rollback. It fails with
+	// [ErrBelowWatermark] if garbage collection has passed it, and with [ErrInvalidArgument] if another tenant had the name then.
+	UncheckedSince Timestamp
 	// Limit is the most items in a page. 0 is the default.
 	Limit int
 	// PageToken is empty for the first page, then the previous NextPageToken. Of the other fields, only Limit may change.
@@ -39,7 +44,7 @@ type Item struct {
 	Key, Value []byte
 	// Timestamp is that of the write.
 	Timestamp Timestamp
-	// IsDeleted marks a tombstone, which only a history and a scan with Since show.
+	// IsDeleted marks a tombstone, which only a history and a scan of changes show.
 	IsDeleted bool
 }
 
@@ -50,6 +55,8 @@ type Page struct {
 	Items     []Item
 	// NextPageToken is opaque and URL-safe. It is empty on the last page.
 	NextPageToken string
+	// Cursor is opaque and URL-safe. It is set on the last page of a scan with WithCursor or Cursor.
+	Cursor string
 	// Checksum and SinceChecksum are 0 without [WithChecksums].
 	Checksum, SinceChecksum uint64
 }
@@ -63,7 +70,7 @@ func copyItem(item kvclient.Item) Item {
 func convertPage(page kvclient.Page) Page {
 	return Page{
 		Timestamp: page.Timestamp, Items: convertSlice(page.Items, copyItem), NextPageToken: page.NextPageToken,
-		Checksum: page.Checksum, SinceChecksum: page.SinceChecksum,
+		Cursor: page.Cursor, Checksum: page.Checksum, SinceChecksum: page.SinceChecksum,
 	}
 }
 

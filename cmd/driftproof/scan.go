@@ -62,6 +62,10 @@ func newScanCommand() *cobra.Command {
 	end := command.Flags().String("end", "", "upper bound of the keys, exclusive")
 	isReverse := command.Flags().Bool("reverse", false, "list the keys in descending order")
 	isKeysOnly := command.Flags().Bool("keys-only", false, "do not read the values")
+	cursorPath := command.Flags().String("cursor-file", "", "list only the changes since the cursor in this file, if it exists, and then save the next cursor there")
+	for _, name := range []string{"limit", "page-token", "reverse"} {
+		command.MarkFlagsMutuallyExclusive("cursor-file", name)
+	}
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		prefixKey, prefixErr := flags.decodeKey(*prefix)
 		startKey, startErr := flags.decodeKey(*start)
@@ -73,14 +77,53 @@ func newScanCommand() *cobra.Command {
 		if *isKeysOnly {
 			format = keysOnlyFormat
 		}
-		return flags.printPages(command, format, func(ctx context.Context, tenant *client.Tenant, limit int, token string) (client.Page, error) {
-			query := client.ScanQuery{
-				Prefix: prefixKey, Start: startKey, End: endKey, Limit: limit, PageToken: token, IsReverse: *isReverse, IsKeysOnly: *isKeysOnly,
-			}
-			return tenant.ScanPage(ctx, query, flags.listOptions()...)
-		})
+		query := client.ScanQuery{Prefix: prefixKey, Start: startKey, End: endKey, IsReverse: *isReverse, IsKeysOnly: *isKeysOnly}
+		if !command.Flags().Changed("cursor-file") {
+			_, err := flags.printScan(command, format, query)
+			return err
+		}
+		return flags.printChanges(command, format, query, *cursorPath)
 	}
 	return command
+}
+
+// printScan returns the cursor of the last page.
+func (f *pageFlags) printScan(command *cobra.Command, format itemFormat, query client.ScanQuery) (cursor string, err error) {
+	err = f.printPages(command, format, func(ctx context.Context, tenant *client.Tenant, limit int, token string) (client.Page, error) {
+		query.Limit, query.PageToken = limit, token
+		page, err := tenant.ScanPage(ctx, query, f.listOptions()...)
+		cursor = page.Cursor
+		return page, err
+	})
+	return cursor, err
+}
+
+// printChanges advances the cursor in the file at path only after it has printed all pages.
+func (f *pageFlags) printChanges(command *cobra.Command, format itemFormat, query client.ScanQuery, path string) error {
+	if path == "" {
+		return errors.New("--cursor-file is empty, expected a path")
+	}
+	file, err := openCursorFile(path)
+	if err != nil {
+		return err
+	}
+	defer file.close()
+	query.WithCursor, query.Cursor = true, file.cursor
+	cursor, err := f.printScan(command, addOperationColumn(format), query)
+	if err != nil {
+		return err
+	}
+	return file.saveCursor(cursor)
+}
+
+// addOperationColumn distinguishes a delete from an empty value.
+func addOperationColumn(format itemFormat) itemFormat {
+	return itemFormat{header: append([]string{"OPERATION"}, format.header...), newDocument: format.newDocument, formatRow: func(item kvclient.Item) []string {
+		if item.IsDeleted {
+			return append([]string{"delete"}, format.formatRow(item)...)
+		}
+		return append([]string{"put"}, format.formatRow(item)...)
+	}}
 }
 
 func newHistoryCommand() *cobra.Command {

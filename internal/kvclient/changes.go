@@ -7,16 +7,16 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// restrictToChanges returns view for a page of query, which may ask for the changes above query.Since.
+// restrictToChanges returns view for a page of the changes above since, or of a plain scan if that is 0.
 // It refuses an interval that starts in another tenant of the same name.
-func (t *Tenant) restrictToChanges(ctx context.Context, view readView, query *ScanQuery) (readView, error) {
-	switch since := query.Since; {
+func (t *Tenant) restrictToChanges(ctx context.Context, view readView, since hlc.Timestamp, isFirstPage bool) (readView, error) {
+	switch {
 	case since == 0:
 	case view.at != 0 && since > view.at:
 		return view, wire.InvalidArgumentf("since is %d, which is above the read timestamp %d", since, view.at)
 	case since >= view.createdAt:
 		view.since, view.after = since, max(view.after, since)
-	case query.PageToken == "":
+	case isFirstPage:
 		// The tenant had no keys at since, so its changes are a plain scan.
 		return view, t.checkNameUnused(ctx, since, view)
 	}

@@ -23,8 +23,12 @@ const (
 // ScanQuery selects the keys that have Prefix and lie in [Start, End). An empty field does not restrict.
 type ScanQuery struct {
 	Prefix, Start, End []byte
-	// Since, if not 0, selects the net changes above it, deletes included.
-	Since hlc.Timestamp
+	// WithCursor makes the last page return a Cursor.
+	WithCursor bool
+	// Cursor, if not empty, selects the net changes since the scan that returned it, deletes included. It implies WithCursor.
+	Cursor string
+	// UncheckedSince, if not 0, selects the net changes above it, and detects no rollback.
+	UncheckedSince hlc.Timestamp
 	// Limit is the most items in a page. 0 is the default.
 	Limit int
 	// PageToken is empty for the first page. Later pages repeat the other fields, except for Limit.
@@ -48,7 +52,7 @@ type Item struct {
 	Key, Value []byte
 	// Timestamp is that of the write.
 	Timestamp hlc.Timestamp
-	// IsDeleted marks a tombstone, which only a history and a scan with Since show.
+	// IsDeleted marks a tombstone, which only a history and a scan of changes show.
 	IsDeleted bool
 }
 
@@ -59,6 +63,8 @@ type Page struct {
 	Items     []Item
 	// NextPageToken is empty on the last page.
 	NextPageToken string
+	// Cursor is set on the last page of a scan with WithCursor or Cursor.
+	Cursor string
 	// Checksum and SinceChecksum are the mvcc.ScanChecksums of the page's key range, if requested.
 	Checksum, SinceChecksum uint64
 }
@@ -148,10 +154,21 @@ func (t *Tenant) ScanPage(ctx context.Context, query ScanQuery, options ReadOpti
 	if query.IsReverse && options.WithChecksums {
 		return Page{}, wire.InvalidArgumentf("a reverse scan has no checksums")
 	}
-	digest := digestQuery(query.formatKind(), t.name, query.Prefix, query.Start, query.End) ^ queryDigest(query.Since)
+	cursors, err := newCursorScan(t.name, &query, keys)
+	if err != nil {
+		return Page{}, err
+	}
+	since := query.UncheckedSince
+	if cursors != nil {
+		since, options.WithChecksums = cursors.base.timestamp, true
+	}
+	digest := digestQuery(query.formatKind(), t.name, query.Prefix, query.Start, query.End) ^ queryDigest(since) ^ cursors.digestPages()
 	if query.PageToken != "" {
 		var token pageToken
 		if t, token, err = t.resumeQuery(query.PageToken, digest, options.At); err != nil {
+			return Page{}, err
+		}
+		if token.position, err = cursors.decodePosition(token.position); err != nil {
 			return Page{}, err
 		}
 		if bytes.Compare(token.position, keys.start) < 0 ||
@@ -166,7 +183,10 @@ func (t *Tenant) ScanPage(ctx context.Context, query ScanQuery, options ReadOpti
 		defer cancel()
 	}
 	response, tenant := t.read(ctx, keys.start, options, func(ctx context.Context, view readView) *wire.Response {
-		view, err := t.restrictToChanges(ctx, view, &query)
+		if err := cursors.checkTenant(view); err != nil {
+			return wire.ErrorResponse(err)
+		}
+		view, err := t.restrictToChanges(ctx, view, since, query.PageToken == "")
 		if err != nil {
 			return wire.ErrorResponse(err)
 		}
@@ -178,8 +198,11 @@ func (t *Tenant) ScanPage(ctx context.Context, query ScanQuery, options ReadOpti
 	}
 	page := decodePage(response)
 	page.Checksum, page.SinceChecksum = response.Checksum, response.SinceChecksum
+	if err := cursors.addPage(&page, tenant, len(response.ResumeKey) == 0); err != nil {
+		return Page{}, err
+	}
 	if len(response.ResumeKey) > 0 {
-		page.NextPageToken = pageToken{timestamp: page.Timestamp, tenant: tenant, position: response.ResumeKey}.encode(digest)
+		page.NextPageToken = pageToken{timestamp: page.Timestamp, tenant: tenant, position: cursors.encodePosition(response.ResumeKey)}.encode(digest)
 	}
 	return page, nil
 }

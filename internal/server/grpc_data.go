@@ -131,16 +131,20 @@ func (s *grpcService) MultiGet(ctx context.Context, request *pb.MultiGetRequest)
 
 func (s *grpcService) Scan(ctx context.Context, request *pb.ScanRequest) (*pb.ScanResponse, error) {
 	return serveRead(ctx, s, request, request.At, func(ctx context.Context, tenant *kvclient.Tenant, options kvclient.ReadOptions) (*pb.ScanResponse, error) {
-		since := decodeOptionalTimestamp(request.Since)
+		// A caller sends both during an upgrade, since an older node ignores unchecked_since.
+		if request.Since != nil && (request.UncheckedSince == nil || *request.UncheckedSince != *request.Since) {
+			return nil, errBareSince
+		}
+		since := decodeOptionalTimestamp(request.UncheckedSince)
 		page, err := tenant.ScanPage(ctx, kvclient.ScanQuery{
 			Prefix: request.Prefix, Start: request.Start, End: request.End, Limit: decodeLimit(request.Limit), PageToken: request.PageToken,
-			Since: since.Encode(), IsReverse: request.Reverse, IsKeysOnly: request.KeysOnly,
+			WithCursor: request.WithCursor, Cursor: request.Cursor, UncheckedSince: since.Encode(), IsReverse: request.Reverse, IsKeysOnly: request.KeysOnly,
 		}, options)
 		items := make([]*pb.Item, len(page.Items))
 		for index, item := range page.Items {
 			items[index] = &pb.Item{Key: item.Key, Value: item.Value, Timestamp: uint64(item.Timestamp), Deleted: item.IsDeleted}
 		}
-		return &pb.ScanResponse{Timestamp: uint64(page.Timestamp), Items: items, NextPageToken: page.NextPageToken}, since.CorrectError(err)
+		return &pb.ScanResponse{Timestamp: uint64(page.Timestamp), Items: items, NextPageToken: page.NextPageToken, Cursor: page.Cursor}, since.CorrectError(err)
 	})
 }
 

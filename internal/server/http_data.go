@@ -6,6 +6,7 @@ import (
 	"github.com/driftproof/driftproof/internal/base/hlc"
 	"github.com/driftproof/driftproof/internal/kvclient"
 	"github.com/driftproof/driftproof/internal/server/apijson"
+	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // bindTenant returns an operation on the tenant that the path and the tenant_id parameter address.
@@ -98,11 +99,18 @@ func decodeMultiGet(in *input) operation {
 	})
 }
 
+var errBareSince = wire.InvalidArgumentf("since is no longer accepted, because it omits the changes that a rollback has made; " +
+	"pass the cursor of a scan with with_cursor, or unchecked_since if the changes continue no earlier scan")
+
 func decodeScan(in *input) operation {
-	since := in.parseTimestamp("since", in.query.Get("since"))
+	since := in.parseTimestamp("unchecked_since", in.query.Get("unchecked_since"))
+	if in.query.Has("since") {
+		in.fail(errBareSince)
+	}
 	query := kvclient.ScanQuery{
 		Prefix: []byte(in.query.Get("prefix")), Start: []byte(in.query.Get("start")), End: []byte(in.query.Get("end")),
-		Limit: in.getLimit(), PageToken: in.query.Get("page_token"), Since: since.Encode(),
+		Limit: in.getLimit(), PageToken: in.query.Get("page_token"),
+		WithCursor: in.getBool("with_cursor"), Cursor: in.query.Get("cursor"), UncheckedSince: since.Encode(),
 		IsReverse: in.getBool("reverse"), IsKeysOnly: in.getBool("keys_only"),
 	}
 	options := in.getReadOptions()

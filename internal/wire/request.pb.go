@@ -264,6 +264,8 @@ const (
 	Code_CODE_STALE_ATTEMPT Code = 19
 	// The request would exceed a limit on the number of stored objects. A retry fails until some are removed.
 	Code_CODE_LIMIT_EXCEEDED Code = 20
+	// A cursor does not continue the cluster's history. No node sends it to another.
+	Code_CODE_HISTORY_CHANGED Code = 30
 )
 
 // Enum value maps for Code.
@@ -290,6 +292,7 @@ var (
 		18: "CODE_REDIRECT",
 		19: "CODE_STALE_ATTEMPT",
 		20: "CODE_LIMIT_EXCEEDED",
+		30: "CODE_HISTORY_CHANGED",
 	}
 	Code_value = map[string]int32{
 		"CODE_OK":                 0,
@@ -313,6 +316,7 @@ var (
 		"CODE_REDIRECT":           18,
 		"CODE_STALE_ATTEMPT":      19,
 		"CODE_LIMIT_EXCEEDED":     20,
+		"CODE_HISTORY_CHANGED":    30,
 	}
 )
 
@@ -1693,7 +1697,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\tCondition\x12\x12\n" +
 	"\x0eCONDITION_NONE\x10\x00\x12\x14\n" +
 	"\x10CONDITION_ABSENT\x10\x01\x12\x13\n" +
-	"\x0fCONDITION_MATCH\x10\x02*\xfe\x03\n" +
+	"\x0fCONDITION_MATCH\x10\x02*\x98\x04\n" +
 	"\x04Code\x12\v\n" +
 	"\aCODE_OK\x10\x00\x12\x19\n" +
 	"\x15CODE_INVALID_ARGUMENT\x10\x01\x12\x19\n" +
@@ -1716,7 +1720,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x14CODE_OUTCOME_UNKNOWN\x10\x11\x12\x11\n" +
 	"\rCODE_REDIRECT\x10\x12\x12\x16\n" +
 	"\x12CODE_STALE_ATTEMPT\x10\x13\x12\x17\n" +
-	"\x13CODE_LIMIT_EXCEEDED\x10\x14B0Z.github.com/driftproof/driftproof/internal/wireb\x06proto3"
+	"\x13CODE_LIMIT_EXCEEDED\x10\x14\x12\x18\n" +
+	"\x14CODE_HISTORY_CHANGED\x10\x1eB0Z.github.com/driftproof/driftproof/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_request_proto_rawDescOnce sync.Once

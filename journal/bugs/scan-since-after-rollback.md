@@ -18,3 +18,5 @@ Only the consumer knows which history it has read, so a fix needs a new field in
 The Go client's `WithChecksums` is such a field. Over HTTP and gRPC, take S from a snapshot and check that the snapshot still exists.
 
 **Test.** `TestScanSinceDetectsARollback`, expected to fail.
+
+**Later.** A bare `since` is now refused, and a [cursor](../decisions/scan-cursor.md) detects the rollback.

@@ -29,7 +29,7 @@ A *marked* test is [expected to fail](../../docs/testing.md#known-issues). "Not 
 | | After a rebuild, refused writes appear and acknowledged ones have other timestamps | Impossible | Only the lost majority knew which of the survivor's last entries had committed. Dropping them all would lose acknowledged writes that it has. The plan states the time from which this applies |
 | | Nodes that are only cut off keep serving after a rebuild | Impossible | No message reaches them, and a majority must serve while the catalog is down. If any node hears them, the rebuild [is refused](../bugs/live-node-declared-lost.md): `TestNodeThatSendsHeartbeatsIsNotDeclaredLost` |
 | 6 | `export --since` is silently wrong after a restore or a rollback | [Fixed](../bugs/export-since-after-rollback.md) | `TestExportSinceDetectsARollback`, `TestResumedExportOfAllTenantsDetectsARollback` |
-| | So is a scan with `since` | [Open](../bugs/scan-since-after-rollback.md) | It needs a new field that every consumer stores. Three other options were rejected by reasoning. Marked: `TestScanSinceDetectsARollback` |
+| | So is a scan with `since` | [Fixed](../decisions/scan-cursor.md) | A cursor replaces it. `TestScanSinceDetectsARollback` |
 | 7 | `import` accepts an export that was cut to nothing | [Fixed](../bugs/import-of-failed-export.md) | `TestImportRefusesEmptyInput` |
 | | It accepts one with a line missing and another added | [Fixed](../bugs/import-of-replaced-line.md) | `TestReplacedRecordIsRefused` |
 | | It accepts a cut file without markers | [Impossible](../bugs/import-of-replaced-line.md) | Its bytes are those of a complete, shorter file |
@@ -37,7 +37,7 @@ A *marked* test is [expected to fail](../../docs/testing.md#known-issues). "Not 
 | | A repeat by name writes to a re-created tenant | [Open](../bugs/repeat-after-deletion.md) | No fix is possible: without `tenant_id`, it has the bytes of the new tenant's first write. With it, the repeat is fixed. Marked: `TestRepeatByNameDoesNotWriteToARecreatedTenant` |
 | | gRPC stores an unset value as empty | [Fixed](../bugs/grpc-unset-value.md) | `TestGRPC`, case `bad_input` |
 | 9 | A current read is stale if the monotonic clock freezes | [Fixed](../bugs/stale-read-after-frozen-clock.md) | `TestLeaderWithAFrozenClockServesNoStaleReadByDefault`. A caller can still ask for `consistency=lease` |
-| | A multi-get shows a write, and omits an earlier one of an unrelated session | [Open](../bugs/multi-key-linearizability.md) | Four options were rejected by reasoning. Marked: `TestMultiGetKeepsTheRealTimeOrderOfUnrelatedWrites` |
+| | A multi-get shows a write, and omits an earlier one of an unrelated session | [Fixed](../decisions/strict-multi-get.md) | It checks its keys after reading them. `TestMultiGetKeepsTheRealTimeOrderOfUnrelatedWrites` |
 | 10 | A deposed controller gives an outdated status and shard list | [Fixed](../bugs/deposed-controller-status.md) | `TestDeposedControllerGivesNoStatusOrShardList` |
 | | Under load on 252 and 600 machines, the status briefly counted shards as unavailable | Open, not reproduced | The status now [asks the nodes](../bugs/status-after-emptied-node.md). With 60 nodes on one machine, none of 282 statuses counted an unavailable shard during 108,548 puts and 459 elections. No larger run has followed |
 | 11 | A stale cached name fails a request to the successor | [Fixed](../bugs/stale-name.md) | `TestStaleNameReachesTheSuccessorWithoutTheCatalog`, `TestUnavailablePredecessorsDoNotBlockManyNames` |

@@ -112,7 +112,7 @@ func (c *client) scanChanges(ctx context.Context, o *operation) error {
 	if err != nil {
 		return err
 	}
-	query := goclient.ScanQuery{Since: goclient.Timestamp(o.Since), Limit: 10, IsReverse: o.IsReverse, IsKeysOnly: o.IsKeysOnly}
+	query := goclient.ScanQuery{UncheckedSince: goclient.Timestamp(o.Since), Limit: 10, IsReverse: o.IsReverse, IsKeysOnly: o.IsKeysOnly}
 	o.Copy, err = collectItems(ctx, tenant, query, listReadOptions(o)...)
 	return err
 }

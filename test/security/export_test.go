@@ -34,6 +34,6 @@ func TestReadOnlyTokenExportsOneIncarnation(t *testing.T) {
 	// The token cannot see the predecessor, yet its changes must not span the re-creation.
 	_, err = job.Export(f.ctx, job.Cluster.OpenTenant(info), bulk.Interval{Since: predecessor.CreatedAt}, io.Discard)
 	require.ErrorContains(t, err, "re-created")
-	_, body := f.sendHTTP(f.Nodes[0], credentials, fmt.Sprintf("GET /v1/tenants/acme/keys?since=%d", predecessor.CreatedAt))
+	_, body := f.sendHTTP(f.Nodes[0], credentials, fmt.Sprintf("GET /v1/tenants/acme/keys?unchecked_since=%d", predecessor.CreatedAt))
 	require.Contains(t, body, "re-created")
 }

@@ -42,7 +42,7 @@ func TestTokenCannotDetectAnotherTenantOfItsName(t *testing.T) {
 	connection := f.connect(credentials)
 	timestampPattern := regexp.MustCompile(`\d{15,}`)
 	sendRequests := func(at client.Timestamp) (results []string) {
-		for _, format := range []string{"GET %s/keys/k?at=%d", "GET %s/keys?since=%d", `POST %s/snapshots {"ttl":"1m","at":"%d"}`} {
+		for _, format := range []string{"GET %s/keys/k?at=%d", "GET %s/keys?unchecked_since=%d", `POST %s/snapshots {"ttl":"1m","at":"%d"}`} {
 			_, body := f.sendHTTP(f.Nodes[0], credentials, fmt.Sprintf(format, ownPath, at))
 			results = append(results, timestampPattern.ReplaceAllString(body, "T"))
 		}

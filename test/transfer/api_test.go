@@ -106,27 +106,27 @@ func TestScanOfChanges(t *testing.T) {
 	at := f.delete(tenant, "temporary")
 
 	var items []client.Item
-	for item, err := range tenant.Scan(t.Context(), client.ScanQuery{Since: since, Limit: 1}) {
+	for item, err := range tenant.Scan(t.Context(), client.ScanQuery{UncheckedSince: since, Limit: 1}) {
 		require.NoError(t, err)
 		items = append(items, item)
 	}
 	require.Equal(t, []client.Item{
 		{Key: []byte("a"), Timestamp: deletedAt, IsDeleted: true}, {Key: []byte("b"), Value: []byte("3"), Timestamp: writtenAt},
 	}, items)
-	_, body := getHTTP(t, f.Nodes[0], "acme/keys?since=%d&at=%d", since, at)
+	_, body := getHTTP(t, f.Nodes[0], "acme/keys?unchecked_since=%d&at=%d", since, at)
 	require.JSONEq(t, fmt.Sprintf(`{"timestamp": "%d", "next_page_token": "", "items": [{"key": "YQ==", "value": "", "timestamp": "%d", "deleted": true, "encoding": "base64"},
 		{"key": "Yg==", "value": "Mw==", "timestamp": "%d", "encoding": "base64"}]}`, at, deletedAt, writtenAt), body)
-	page, err := dialGRPC(t, f.Nodes[1]).Scan(t.Context(), &pb.ScanRequest{Tenant: "acme", Since: new(uint64(since)), Limit: 1})
+	page, err := dialGRPC(t, f.Nodes[1]).Scan(t.Context(), &pb.ScanRequest{Tenant: "acme", UncheckedSince: new(uint64(since)), Limit: 1})
 	require.NoError(t, err)
 	require.True(t, page.Items[0].Deleted)
 	_, err = tenant.ScanPage(t.Context(), client.ScanQuery{PageToken: page.NextPageToken})
 	require.ErrorIs(t, err, client.ErrInvalidArgument, "the token is bound to since")
-	_, err = tenant.ScanPage(t.Context(), client.ScanQuery{Since: at}, client.At(since))
+	_, err = tenant.ScanPage(t.Context(), client.ScanQuery{UncheckedSince: at}, client.At(since))
 	require.ErrorIs(t, err, client.ErrInvalidArgument)
 
 	require.NoError(t, tenant.DeleteSnapshot(t.Context(), snapshot.ID))
 	f.waitForWatermark(tenant, at)
-	status, body := getHTTP(t, f.Nodes[2], "acme/keys?since=%d", since)
+	status, body := getHTTP(t, f.Nodes[2], "acme/keys?unchecked_since=%d", since)
 	require.Equal(t, http.StatusGone, status, body)
 	require.Contains(t, body, since.String())
 	require.Contains(t, f.requireFailure("", "export", "-t", "acme", "--since", since.String(), uncheckedFlag), "below_watermark")

@@ -38,13 +38,13 @@ func TestTimestampsFromBeforeARestoreAreRefused(t *testing.T) {
 		} {
 			require.Contains(t, f.requireFailure("", append(arguments, timestamp.String())...), cause, arguments)
 		}
-		for _, path := range []string{"acme/keys?since=%d", "acme/keys?at=%d", "acme/keys/kept?at=%d"} {
+		for _, path := range []string{"acme/keys?unchecked_since=%d", "acme/keys?at=%d", "acme/keys/kept?at=%d"} {
 			status, body := getHTTP(t, f.Nodes[0], path, timestamp)
 			require.Equal(t, http.StatusGone, status, body)
 		}
-		_, err = dialGRPC(t, f.Nodes[0]).Scan(t.Context(), &pb.ScanRequest{Tenant: "acme", Since: new(uint64(timestamp))})
+		_, err = dialGRPC(t, f.Nodes[0]).Scan(t.Context(), &pb.ScanRequest{Tenant: "acme", UncheckedSince: new(uint64(timestamp))})
 		require.ErrorContains(t, err, cause)
-		_, err = tenant.ScanPage(t.Context(), client.ScanQuery{Since: timestamp})
+		_, err = tenant.ScanPage(t.Context(), client.ScanQuery{UncheckedSince: timestamp})
 		require.ErrorIs(t, err, client.ErrBelowWatermark)
 		_, err = f.store.ListTenants(t.Context(), client.At(timestamp))
 		require.ErrorIs(t, err, client.ErrBelowWatermark)

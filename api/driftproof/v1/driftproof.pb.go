@@ -1891,16 +1891,23 @@ type ScanRequest struct {
 	Consistency Consistency `protobuf:"varint,10,opt,name=consistency,proto3,enum=driftproof.v1.Consistency" json:"consistency,omitempty"`
 	// As in GetRequest.
 	AllowFollower bool `protobuf:"varint,11,opt,name=allow_follower,json=allowFollower,proto3" json:"allow_follower,omitempty"`
-	// Returns only the net change of each key between this timestamp and the one read at: its new value, or
-	// a delete if it had a value then. Fails with below_watermark if garbage collection has passed it,
-	// and with invalid_argument if another tenant had the name then.
+	// Fails with invalid_argument, unless unchecked_since has the same value. Use cursor.
 	Since *uint64 `protobuf:"varint,12,opt,name=since,proto3,oneof" json:"since,omitempty"`
 	// Returns the same keys in descending order. start is still the lower bound.
 	Reverse bool `protobuf:"varint,13,opt,name=reverse,proto3" json:"reverse,omitempty"`
 	// Leaves each item's value empty, and does not read it.
-	KeysOnly      bool `protobuf:"varint,14,opt,name=keys_only,json=keysOnly,proto3" json:"keys_only,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KeysOnly bool `protobuf:"varint,14,opt,name=keys_only,json=keysOnly,proto3" json:"keys_only,omitempty"`
+	// Makes the last page return a cursor. It excludes reverse and unchecked_since.
+	WithCursor bool `protobuf:"varint,15,opt,name=with_cursor,json=withCursor,proto3" json:"with_cursor,omitempty"`
+	// Returns only the net change of each key since the scan of the same range that returned this cursor: its new value, or a
+	// delete if it had a value then. It implies with_cursor. Any page can fail with history_changed or below_watermark, so apply
+	// the changes only after the last one.
+	Cursor string `protobuf:"bytes,16,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Returns the net changes since this timestamp, and does not detect a rollback. Fails with below_watermark if
+	// garbage collection has passed it, and with invalid_argument if another tenant had the name then.
+	UncheckedSince *uint64 `protobuf:"varint,17,opt,name=unchecked_since,json=uncheckedSince,proto3,oneof" json:"unchecked_since,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ScanRequest) Reset() {
@@ -2031,13 +2038,34 @@ func (x *ScanRequest) GetKeysOnly() bool {
 	return false
 }
 
+func (x *ScanRequest) GetWithCursor() bool {
+	if x != nil {
+		return x.WithCursor
+	}
+	return false
+}
+
+func (x *ScanRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *ScanRequest) GetUncheckedSince() uint64 {
+	if x != nil && x.UncheckedSince != nil {
+		return *x.UncheckedSince
+	}
+	return 0
+}
+
 type Item struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Value []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
 	// The timestamp of the write that stored value.
 	Timestamp uint64 `protobuf:"varint,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	// The change is a delete. Set only in a scan with since.
+	// The change is a delete. Set only in a scan of changes.
 	Deleted       bool `protobuf:"varint,4,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2108,6 +2136,8 @@ type ScanResponse struct {
 	Items     []*Item `protobuf:"bytes,2,rep,name=items,proto3" json:"items,omitempty"`
 	// Empty on the last page.
 	NextPageToken string `protobuf:"bytes,3,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	// Opaque. Set on the last page of a scan with with_cursor or cursor.
+	Cursor        string `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2159,6 +2189,13 @@ func (x *ScanResponse) GetItems() []*Item {
 func (x *ScanResponse) GetNextPageToken() string {
 	if x != nil {
 		return x.NextPageToken
+	}
+	return ""
+}
+
+func (x *ScanResponse) GetCursor() string {
+	if x != nil {
+		return x.Cursor
 	}
 	return ""
 }
@@ -3729,7 +3766,7 @@ const file_api_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\ttimestamp\x18\x04 \x01(\x04R\ttimestamp\"d\n" +
 	"\x10MultiGetResponse\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x122\n" +
-	"\aresults\x18\x02 \x03(\v2\x18.driftproof.v1.GetResultR\aresults\"\xaa\x03\n" +
+	"\aresults\x18\x02 \x03(\v2\x18.driftproof.v1.GetResultR\aresults\"\xa5\x04\n" +
 	"\vScanRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1b\n" +
 	"\ttenant_id\x18\x02 \x01(\x04R\btenantId\x12\x14\n" +
@@ -3746,18 +3783,24 @@ const file_api_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x0eallow_follower\x18\v \x01(\bR\rallowFollower\x12\x19\n" +
 	"\x05since\x18\f \x01(\x04H\x01R\x05since\x88\x01\x01\x12\x18\n" +
 	"\areverse\x18\r \x01(\bR\areverse\x12\x1b\n" +
-	"\tkeys_only\x18\x0e \x01(\bR\bkeysOnlyB\x05\n" +
+	"\tkeys_only\x18\x0e \x01(\bR\bkeysOnly\x12\x1f\n" +
+	"\vwith_cursor\x18\x0f \x01(\bR\n" +
+	"withCursor\x12\x16\n" +
+	"\x06cursor\x18\x10 \x01(\tR\x06cursor\x12,\n" +
+	"\x0funchecked_since\x18\x11 \x01(\x04H\x02R\x0euncheckedSince\x88\x01\x01B\x05\n" +
 	"\x03_atB\b\n" +
-	"\x06_since\"f\n" +
+	"\x06_sinceB\x12\n" +
+	"\x10_unchecked_since\"f\n" +
 	"\x04Item\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1c\n" +
 	"\ttimestamp\x18\x03 \x01(\x04R\ttimestamp\x12\x18\n" +
-	"\adeleted\x18\x04 \x01(\bR\adeleted\"\x7f\n" +
+	"\adeleted\x18\x04 \x01(\bR\adeleted\"\x97\x01\n" +
 	"\fScanResponse\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12)\n" +
 	"\x05items\x18\x02 \x03(\v2\x13.driftproof.v1.ItemR\x05items\x12&\n" +
-	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\xa3\x02\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\x12\x16\n" +
+	"\x06cursor\x18\x04 \x01(\tR\x06cursor\"\xa3\x02\n" +
 	"\x0eHistoryRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1b\n" +
 	"\ttenant_id\x18\x02 \x01(\x04R\btenantId\x12\x14\n" +

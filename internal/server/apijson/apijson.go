@@ -171,11 +171,12 @@ type Page[T any] struct {
 	Timestamp     hlc.Timestamp `json:"timestamp"`
 	Items         []T           `json:"items"`
 	NextPageToken string        `json:"next_page_token"`
+	Cursor        string        `json:"cursor,omitempty"`
 }
 
 // NewPage converts page, using convert for each item.
 func NewPage[T any](page kvclient.Page, convert func(kvclient.Item) T) Page[T] {
-	return Page[T]{Timestamp: page.Timestamp, Items: convertAll(page.Items, convert), NextPageToken: page.NextPageToken}
+	return Page[T]{Timestamp: page.Timestamp, Items: convertAll(page.Items, convert), NextPageToken: page.NextPageToken, Cursor: page.Cursor}
 }
 
 // Snapshot has no tenant ID if it holds all tenants.

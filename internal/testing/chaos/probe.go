@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -88,7 +89,30 @@ func (p *probe) run(ctx context.Context, seed uint64) {
 			}
 		})
 	}
+	for _, tenant := range p.tenants {
+		workers.Go(func() { p.followCursor(ctx, tenant) })
+	}
 	workers.Wait()
+}
+
+// followCursor scans the changes of tenant until ctx is done. No fault of a run changes the history, so it records each refusal that says so.
+func (p *probe) followCursor(ctx context.Context, tenant client.TenantInfo) {
+	for query := (client.ScanQuery{WithCursor: true, Limit: probeKeyCount / 4}); sleep(ctx, 2*probeInterval); {
+		r := &history.Record{Kind: history.KindScan, Tenant: tenant.ID, Invoked: p.readTime(), Detail: &history.Detail{}}
+		pageCtx, cancel := context.WithTimeout(ctx, operationTimeout)
+		page, err := p.client.OpenTenant(tenant).ScanPage(pageCtx, query)
+		cancel()
+		switch r.Code, r.Returned = wire.CodeOf(err), p.readTime(); r.Code {
+		case wire.Code_CODE_OK:
+			query.Cursor, query.PageToken = cmp.Or(page.Cursor, query.Cursor), page.NextPageToken
+		case wire.Code_CODE_HISTORY_CHANGED:
+			p.writer.Finish(0, r)
+			return
+		case wire.Code_CODE_BELOW_WATERMARK:
+			query.Cursor, query.PageToken = "", ""
+		default:
+		}
+	}
 }
 
 func (p *probe) execute(ctx context.Context, random *rand.Rand) {

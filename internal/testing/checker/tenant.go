@@ -76,6 +76,8 @@ func (t *tenant) checkAll(snapshots *snapshotIndex) {
 		switch {
 		case r.Outcome() == wire.Code_CODE_TENANT_NOT_FOUND:
 			t.checkTenantNotFound(r)
+		case r.Outcome() == wire.Code_CODE_HISTORY_CHANGED && !r.IsByName:
+			t.results.violate(ExactReads, "a scan found that the keys at its cursor's timestamp had changed", r)
 		case r.Outcome() == wire.Code_CODE_BELOW_WATERMARK:
 			t.checkRefusalBelowWatermark(r, snapshots)
 		case r.IsServed() && !r.Kind.IsWrite():

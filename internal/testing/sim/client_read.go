@@ -18,6 +18,8 @@ type Read struct {
 	RequireQuorum, AllowFollower bool
 	// Since, if not 0, makes a scan return the net changes above it.
 	Since hlc.Timestamp
+	// Cursor, if not nil, is the scan's cursor, whose timestamp is Since. The last page replaces it. It starts empty.
+	Cursor *string
 	// IsReverse and IsKeysOnly apply to a scan.
 	IsReverse, IsKeysOnly bool
 	// PageSize is the most items on one page of a scan or history.
@@ -141,9 +143,17 @@ func (c *Client) Scan(tenant kvclient.TenantInfo, start, end string, read Read) 
 	}
 	first.IsReverse, first.IsKeysOnly = read.IsReverse, read.IsKeysOnly
 	return c.readPages(tenant, first, func(ctx context.Context, handle *kvclient.Tenant, token string) (kvclient.Page, error) {
-		return handle.ScanPage(ctx, kvclient.ScanQuery{
-			Start: []byte(start), End: []byte(end), Since: read.Since, Limit: read.PageSize, PageToken: token, IsReverse: read.IsReverse, IsKeysOnly: read.IsKeysOnly,
-		}, read.getOptions())
+		query := kvclient.ScanQuery{
+			Start: []byte(start), End: []byte(end), UncheckedSince: read.Since, Limit: read.PageSize, PageToken: token, IsReverse: read.IsReverse, IsKeysOnly: read.IsKeysOnly,
+		}
+		if read.Cursor != nil {
+			query.WithCursor, query.Cursor, query.UncheckedSince = true, *read.Cursor, 0
+		}
+		page, err := handle.ScanPage(ctx, query, read.getOptions())
+		if page.Cursor != "" {
+			*read.Cursor = page.Cursor
+		}
+		return page, err
 	})
 }
 

@@ -46,6 +46,7 @@ var allOperations = []action[*worker]{
 	{weight: 2, run: (*worker).holdExactSnapshot},
 	{weight: 2, run: (*worker).readUsage},
 	{weight: 4, run: (*worker).contendForKeys},
+	{weight: 1, run: (*worker).followCursor},
 }
 
 func (w *worker) prepare() {
@@ -192,6 +193,19 @@ func (w *worker) scan() {
 		end = ""
 	}
 	w.observe(w.client.Scan(w.drawHandle(), start, end, w.drawPagedRead())[0])
+}
+
+// followCursor continues one cursor through whatever faults, splits and merges occur meanwhile. The checker accepts no history_changed.
+func (w *worker) followCursor() {
+	tenant, read := w.drawTenant(), Read{Cursor: new(string)}
+	for range 4 {
+		read.PageSize, read.IsKeysOnly = drawElement(w.random, 0, 2, 5), w.drawBool(0.25)
+		pages := w.client.Scan(tenant, "", "", read)
+		if last := pages[len(pages)-1]; last.IsServed() {
+			read.Since = last.Timestamp
+		}
+		w.sleepUpTo(500 * time.Millisecond)
+	}
 }
 
 // readUsage also scans at the result's timestamp, which shows the checker the writes with an unknown outcome.

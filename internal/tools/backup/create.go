@@ -161,7 +161,7 @@ func writeDataFiles(ctx context.Context, job bulk.Job, output *destination, tena
 		for _, query := range tenant.SplitScan() {
 			// A tenant that is newer than the base is copied in full, whichever tenant had its name before.
 			if tenant.Info().CreatedAt <= backup.Since {
-				query.Since = backup.Since
+				query.UncheckedSince = backup.Since
 			}
 			tasks = append(tasks, scanTask{tenant, query})
 		}

@@ -55,7 +55,7 @@ func (i Interval) checkSinceChecksum(actual Checksum) error {
 // readChecksum visits tenant's keys at the held timestamp at, and transfers none.
 func (j Job) readChecksum(ctx context.Context, tenant client.TenantInfo, at client.Timestamp) (ScanSummary, error) {
 	options := []client.ReadOption{client.At(at), client.AllowFollower(), client.WithChecksums()}
-	return j.ReadPages(ctx, j.Cluster.OpenTenant(tenant), client.ScanQuery{Since: at}, options, func([]client.Item) error { return nil })
+	return j.ReadPages(ctx, j.Cluster.OpenTenant(tenant), client.ScanQuery{UncheckedSince: at}, options, func([]client.Item) error { return nil })
 }
 
 // clusterChecksum sums the checksums of tenants and of their identities. It is safe for concurrent use.

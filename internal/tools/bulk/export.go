@@ -45,7 +45,7 @@ func (j Job) Export(ctx context.Context, tenant *client.Tenant, interval Interva
 func (j Job) writeRecords(ctx context.Context, tenant *client.Tenant, interval Interval, output io.Writer, replicas client.ReadOption) (ScanSummary, error) {
 	options := []client.ReadOption{selectTimestamp(interval.At), replicas, client.WithChecksums()}
 	var encoder exportEncoder
-	scanned, err := j.ReadPages(ctx, tenant, client.ScanQuery{Since: interval.Since}, options, func(items []client.Item) error {
+	scanned, err := j.ReadPages(ctx, tenant, client.ScanQuery{UncheckedSince: interval.Since}, options, func(items []client.Item) error {
 		return writeUntilDone(ctx, output, encoder.encodePage(items))
 	})
 	// After the end of ctx, an abandoned write may still use the encoder's buffer.

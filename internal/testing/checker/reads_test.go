@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/internal/testing/history"
+	"github.com/driftproof/driftproof/internal/wire"
 )
 
 func TestMultiGetMustShowWritesInTheirRealOrder(t *testing.T) {
@@ -30,4 +31,10 @@ func TestMultiGetMustShowWritesInTheirRealOrder(t *testing.T) {
 			require.Equal(t, Passed, report.Results[ExactReads].Verdict, report)
 		})
 	}
+}
+
+func TestChangedHistoryOfACursorIsAViolation(t *testing.T) {
+	b := newBuilder()
+	fail(b.scan(b.put("a")), wire.Code_CODE_HISTORY_CHANGED)
+	require.Equal(t, Violated, b.check(newTestOptions()).Results[ExactReads].Verdict)
 }

@@ -1,0 +1,106 @@
+package transfer
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/driftproof/driftproof/api/driftproof/v1"
+	"github.com/driftproof/driftproof/client"
+	"github.com/driftproof/driftproof/internal/tools/localcluster"
+)
+
+// scanWithCursor reads pages of one item. It returns the keys, with a minus before a deleted one, and the next cursor.
+func scanWithCursor(ctx context.Context, tenant *client.Tenant, cursor string) (keys []string, next string, err error) {
+	for query := (client.ScanQuery{WithCursor: true, Cursor: cursor, Limit: 1}); ; {
+		page, err := tenant.ScanPage(ctx, query)
+		for _, item := range page.Items {
+			keys = append(keys, map[bool]string{true: "-"}[item.IsDeleted]+string(item.Key))
+		}
+		if query.PageToken = page.NextPageToken; query.PageToken == "" {
+			return keys, page.Cursor, err
+		}
+	}
+}
+
+// The consumer holds the value that the rollback has undone, so the scan must fail or correct it.
+func TestScanSinceDetectsARollback(t *testing.T) {
+	t.Parallel()
+	f, path := startFixture(t, localcluster.Config{}), filepath.Join(t.TempDir(), "cursor")
+	tenant := f.createTenant("acme", "key", "first", "other", "first")
+	_, earlier, err := scanWithCursor(t.Context(), tenant, "")
+	require.NoError(t, err)
+	rollBack := f.copyDataDirectories()
+	since := f.put(tenant, "key", "second")
+	require.Contains(t, f.requireSuccess("", "scan", "-t", "acme", "--cursor-file", path), "second")
+	saved, err := os.ReadFile(path)
+	require.NoError(t, err)
+	cursor := string(saved[:len(saved)-1])
+
+	rollBack()
+	f.requireSuccess("", "put", "-t", "acme", "later", "third")
+	f.put(tenant, "latest", "third")
+	_, next, err := scanWithCursor(t.Context(), tenant, cursor)
+	require.ErrorIs(t, err, client.ErrHistoryChanged, "the scan omits the undone write")
+	require.Empty(t, next)
+	status, body := getHTTP(t, f.Nodes[0], "acme/keys?cursor=%s", cursor)
+	require.Equal(t, http.StatusGone, status, body)
+	require.Contains(t, body, "history_changed")
+	service := dialGRPC(t, f.Nodes[1])
+	_, err = service.Scan(t.Context(), &pb.ScanRequest{Tenant: "acme", Cursor: cursor})
+	require.ErrorContains(t, err, "rolled back")
+	require.Contains(t, f.requireFailure("", "scan", "-t", "acme", "--cursor-file", path), "history_changed")
+	kept, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, saved, kept)
+
+	_, err = service.Scan(t.Context(), &pb.ScanRequest{Tenant: "acme", Since: new(uint64(since))})
+	require.ErrorContains(t, err, "unchecked_since")
+	keys, _, err := scanWithCursor(t.Context(), tenant, earlier)
+	require.NoError(t, err, "a cursor from before the copy continues the same history")
+	require.Equal(t, []string{"later", "latest"}, keys)
+}
+
+func TestCursorContinuesOnEveryInterface(t *testing.T) {
+	t.Parallel()
+	f, path := startFixture(t, localcluster.Config{}), filepath.Join(t.TempDir(), "cursor")
+	tenant := f.createTenant("acme", "a", "1", "b", "1", "c", "1")
+	first, err := dialGRPC(t, f.Nodes[1]).Scan(t.Context(), &pb.ScanRequest{Tenant: "acme", WithCursor: true, KeysOnly: true})
+	require.NoError(t, err)
+	require.Len(t, first.Items, 3)
+
+	f.delete(tenant, "a")
+	f.put(tenant, "c", "2")
+	keys, cursor, err := scanWithCursor(t.Context(), tenant, first.Cursor)
+	require.NoError(t, err)
+	require.Equal(t, []string{"-a", "c"}, keys)
+
+	_, body := getHTTP(t, f.Nodes[0], "acme/keys?cursor=%s", cursor)
+	var page struct {
+		Items  []any
+		Cursor string
+	}
+	require.NoError(t, json.Unmarshal([]byte(body), &page))
+	require.Empty(t, page.Items)
+	status, body := getHTTP(t, f.Nodes[0], "acme/keys?prefix=a&cursor=%s", cursor)
+	require.Equal(t, http.StatusBadRequest, status, body)
+
+	f.delete(tenant, "b")
+	require.NoError(t, os.WriteFile(path, []byte("\uFEFF"+page.Cursor+"\r\n"), 0o600))
+	require.Regexp(t, `^OPERATION.*\ndelete +b .*\n$`, f.requireSuccess("", "scan", "-t", "acme", "--cursor-file", path))
+	require.Regexp(t, `^OPERATION.*\n$`, f.requireSuccess("", "scan", "-t", "acme", "--cursor-file", path))
+
+	f.deleteTenant(tenant)
+	f.createTenant("acme", "c", "2")
+	require.Contains(t, f.requireFailure("", "scan", "-t", "acme", "--cursor-file", path), "history_changed")
+	status, body = getHTTP(t, f.Nodes[0], "acme/keys?cursor=%s", cursor)
+	require.Equal(t, http.StatusGone, status, body)
+	files, err := os.ReadDir(filepath.Dir(path))
+	require.NoError(t, err)
+	require.Len(t, files, 1)
+}
