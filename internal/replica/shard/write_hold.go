@@ -10,9 +10,8 @@ import (
 // writeHolds delays the writes to keys that a repeated multi-get is reading (T13). It is only in the leader's memory
 // and may end at any time, because the multi-get checks its keys afterwards: a hold affects progress, and no result.
 type writeHolds struct {
-	byID map[writeHoldID]writeHold
-	// holdCounts maps a key's hash to the number of its holds.
-	holdCounts map[uint64]int
+	byID       map[writeHoldID]writeHold
+	holdCounts map[heldKey]int
 	// latestExpiry is at or above every hold's expiry, and at most wire.MaxWriteHold ahead.
 	latestExpiry time.Duration
 	// flushAt is when all writes that wait now proceed, even if later readers hold their keys. One common
@@ -25,9 +24,19 @@ type writeHoldID struct {
 	reader uint64
 }
 
+// heldKey keeps the tenant beside the hash, so that no collision lets one tenant delay another.
+type heldKey struct {
+	tenant keyspace.TenantID
+	hash   uint64
+}
+
+func makeHeldKey(call *Call, key []byte) heldKey {
+	return heldKey{call.tenant(), hashKey(call.tenant(), key)}
+}
+
 type writeHold struct {
-	keyHashes []uint64
-	expiry    time.Duration
+	keys   []heldKey
+	expiry time.Duration
 }
 
 // updateWriteHold ends the previous hold of call's reader, and starts the one that call asks for.
@@ -45,13 +54,13 @@ func (r *Replica) updateWriteHold(call *Call) {
 		return
 	}
 	if holds.byID == nil {
-		holds.byID, holds.holdCounts = map[writeHoldID]writeHold{}, map[uint64]int{}
+		holds.byID, holds.holdCounts = map[writeHoldID]writeHold{}, map[heldKey]int{}
 	}
 	hold := writeHold{expiry: r.now() + min(time.Duration(request.HoldMs)*time.Millisecond, wire.MaxWriteHold)}
 	for _, checked := range request.CheckedKeys {
-		keyHash := hashKey(id.tenant, checked.Key)
-		hold.keyHashes = append(hold.keyHashes, keyHash)
-		holds.holdCounts[keyHash]++
+		key := makeHeldKey(call, checked.Key)
+		hold.keys = append(hold.keys, key)
+		holds.holdCounts[key]++
 	}
 	holds.byID[id], holds.latestExpiry = hold, max(holds.latestExpiry, hold.expiry)
 }
@@ -62,9 +71,9 @@ func (h *writeHolds) remove(id writeHoldID) bool {
 	if !isFound {
 		return false
 	}
-	for _, keyHash := range hold.keyHashes {
-		if h.holdCounts[keyHash]--; h.holdCounts[keyHash] == 0 {
-			delete(h.holdCounts, keyHash)
+	for _, key := range hold.keys {
+		if h.holdCounts[key]--; h.holdCounts[key] == 0 {
+			delete(h.holdCounts, key)
 		}
 	}
 	if delete(h.byID, id); len(h.byID) == 0 {
@@ -100,11 +109,11 @@ func (h *writeHolds) delaysWrite(call *Call, now time.Duration) bool {
 
 func (h *writeHolds) coversWrite(call *Call) bool {
 	for _, step := range call.Request.Steps {
-		if h.holdCounts[hashKey(call.tenant(), step.Key)] > 0 {
+		if h.holdCounts[makeHeldKey(call, step.Key)] > 0 {
 			return true
 		}
 	}
-	return h.holdCounts[hashKey(call.tenant(), call.Request.Key)] > 0
+	return h.holdCounts[makeHeldKey(call, call.Request.Key)] > 0
 }
 
 // unblockHeldWrites lets the held writes try again, ahead of newer ones.
