@@ -23,6 +23,7 @@ func TestRow01ResumedLeaderIssuesNothing(t *testing.T) {
 	const ceilingWindow = time.Second
 	t.Parallel()
 	f := startFixture(t, localcluster.Config{})
+	f.pauseBalancing()
 	former := f.findLeader("key")
 	others, shard := harness.ListOtherNodes(f.Cluster, former), f.locate("key").Shard.ShardId
 	stream, err := framingtest.Open(f.withTimeout(harness.WaitTimeout), t, framing.Dialer{}, former.Address, batchwire.ServiceName)

@@ -131,6 +131,12 @@ func (f *fixture) repeatUntilRoute(description, key string, isExpected func(*wir
 	})
 }
 
+// pauseBalancing keeps a leadership on the node that transferLeader chose, unless that node becomes unhealthy.
+func (f *fixture) pauseBalancing() {
+	f.t.Helper()
+	require.NoError(f.t, f.client.PauseBalancing(f.withTimeout(harness.WaitTimeout)))
+}
+
 // transferLeader first moves the replica of target's zone to target, if the balancer has moved it away.
 func (f *fixture) transferLeader(key string, target *localcluster.Node) {
 	f.t.Helper()

@@ -44,6 +44,7 @@ func TestRow05LateTransferLeavesNoStaleLease(t *testing.T) {
 	const holdDuration = 2 * time.Second
 	t.Parallel()
 	f := startFixture(t, localcluster.Config{})
+	f.pauseBalancing()
 	load := f.startRegister()
 	for round := range 3 {
 		former, target, third := f.Nodes[round], f.Nodes[(round+1)%3], f.Nodes[(round+2)%3]
@@ -71,6 +72,7 @@ func TestRow05LateTransferLeavesNoStaleLease(t *testing.T) {
 func TestRow13IsolatedLeaderCannotRemoveItsPeers(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, localcluster.Config{})
+	f.pauseBalancing()
 	expected := f.owner.PutKeys(t, f.Nodes[0], "early-", 20, 64)
 	isolated := f.findLeader("key")
 	majority, shard := harness.ListOtherNodes(f.Cluster, isolated), f.locate("key").Shard

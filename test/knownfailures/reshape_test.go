@@ -28,6 +28,7 @@ func TestRow10MergeAndSplitKeepReadPromises(t *testing.T) {
 	const left, boundary, right = "a", "m", "z"
 	t.Parallel()
 	f := startFixture(t, localcluster.Config{})
+	f.pauseBalancing()
 	slow, fast := f.Nodes[0], f.Nodes[1]
 	harness.SetClockOffset(t, slow, -drift)
 	harness.SetClockOffset(t, fast, drift)
