@@ -12,22 +12,18 @@ export PATH := $(TOOLS):$(PATH)
 
 # The directory of every Go module in the repository.
 MODULES := $(patsubst %/go.mod,%,$(shell find . -name go.mod -not -path './.*'))
+RACE_DIRECTORIES = $(sort $(dir $(shell grep -rlE --include='*.go' '^//go:build( .*)? race\b' .)))
 
-.PHONY: build test test-race fuzz check-model check-safeguards lint generate install-tools install-npm-packages release check-release clean
+.PHONY: build test test-race fuzz check-model check-safeguards lint generate install-linter install-grpcurl install-npm-packages release check-release clean
 
 build:
 	go build -o bin/driftproof ./cmd/driftproof
 
 test:
-	set -e; for module in $(MODULES); do (cd $$module && go test $(TEST_FLAGS) ./...); done
+	go run ./test/ci -stages test
 
-# GOFLAGS also reaches the node binary that the end-to-end tests build.
-# Two skipped tests compare one goroutine with a model, for many minutes under the detector. TestIdleConnectionsUnderTheRaceDetector replaces the third.
-# By default the detector calls mmap for each large allocation, which is a third of the CPU time of tests with large values.
-RACE_PACKAGES := ./...
 test-race:
-	GOFLAGS="$$GOFLAGS -race" GORACE=clear_shadow_mmap_threshold=1073741824 CORES_PER_CLUSTER=2 \
-		SKIPPED_TESTS='TestScansAcrossDeletedRunsMatchModel|TestPermittedReadsAgreeWithModel|BeyondTheDescriptorLimit' .ci/test $(RACE_PACKAGES)
+	go run ./test/ci -stages race
 
 # go test fuzzes one target at a time.
 FUZZ_TIME := 30s
@@ -44,13 +40,17 @@ check-model:
 check-safeguards:
 	go run ./test/safeguards
 
-lint: install-tools
+# Both programs include the tests. The last line covers the files that only the race detector's build has.
+lint: install-linter
 	set -e; for module in $(MODULES); do \
 		(cd $$module && go vet ./... && "$(TOOLS)/golangci-lint" run --allow-parallel-runners ./...); \
 	done
+	"$(TOOLS)/golangci-lint" run --allow-parallel-runners --build-tags race --disable unused,unparam $(RACE_DIRECTORIES)
 
-install-tools:
+install-linter:
 	GOBIN="$(TOOLS)" go install $(GOLANGCI_LINT)
+
+install-grpcurl:
 	GOBIN="$(TOOLS)" go install $(GRPCURL)
 
 # For the tests of the dashboard and of the Node.js example, which skip without them.

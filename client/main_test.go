@@ -18,7 +18,7 @@ var stopSharedCluster = func() {}
 
 func TestMain(m *testing.M) {
 	defer func() { stopSharedCluster() }()
-	clustertest.Main(m)
+	clustertest.MainIncludingShort(m)
 }
 
 // getEndpoints starts the cluster that the examples share, on first use.

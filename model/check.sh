@@ -178,6 +178,8 @@ check_case() {
 	printf 'ok %10d states, %s as expected: %s %s\n' "$(awk '/states, stored/ { printf "%d", $1 }' output)" "$actual" "$model" "$*"
 }
 
+process_count=2
+[[ $# == 1 ]] || process_count=${GOMAXPROCS:-$(getconf _NPROCESSORS_ONLN)}
 build_directory=$(mktemp -d)
 trap 'rm -rf "$build_directory"' EXIT
 export build_directory
@@ -185,4 +187,4 @@ export -f check_case
 {
 	list_cases "$@"
 	list_restart_cases "$@"
-} | xargs -L 1 -P 2 bash -c 'check_case "$@"' check_case
+} | xargs -L 1 -P "$process_count" bash -c 'check_case "$@"' check_case

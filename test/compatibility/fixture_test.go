@@ -175,6 +175,7 @@ func startFixture(t *testing.T, directory string, clockOffset time.Duration) (*l
 
 // lockFixturePorts returns basePort once no other test uses it.
 func lockFixturePorts(t *testing.T) int {
+	clustertest.SkipIfShort(t)
 	var lock io.Closer
 	require.EventuallyWithT(t, func(collect *assert.CollectT) {
 		var err error

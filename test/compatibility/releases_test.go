@@ -18,6 +18,7 @@ import (
 	"google.golang.org/protobuf/types/descriptorpb"
 
 	"github.com/driftproof/driftproof/internal/base/clusterversion"
+	"github.com/driftproof/driftproof/internal/tools/localcluster/clustertest"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -86,6 +87,7 @@ func TestSchemaCheckDetectsNewField(t *testing.T) {
 
 // buildBinary builds the command in the module at sourceDirectory.
 func buildBinary(t *testing.T, sourceDirectory, linkerFlags string) string {
+	clustertest.SkipIfShort(t)
 	binary := filepath.Join(t.TempDir(), "driftproof")
 	_, err := runCommand(t, "go", "build", "-C", sourceDirectory, "-buildvcs=false", "-ldflags", linkerFlags, "-o", binary, "./cmd/driftproof")
 	require.NoError(t, err)
@@ -94,6 +96,7 @@ func buildBinary(t *testing.T, sourceDirectory, linkerFlags string) string {
 
 // buildRelease builds a released version from the repository's history. In a copy without that history the test skips, or fails if CI is set.
 func buildRelease(t *testing.T, version clusterversion.Version) string {
+	clustertest.SkipIfShort(t)
 	commit, directory := releases[version].commit, t.TempDir()
 	if err := exec.CommandContext(t.Context(), "git", "cat-file", "-e", commit).Run(); err != nil {
 		require.Empty(t, os.Getenv("CI"), "the repository's history lacks commit %s: %v", commit, err)

@@ -23,7 +23,7 @@ const (
 	maxValueBytes = 4 << 20
 )
 
-func TestMain(m *testing.M) { clustertest.Main(m) }
+func TestMain(m *testing.M) { clustertest.MainIncludingShort(m) }
 
 // httpClient sends each request to the next node, so every test also checks that any node answers any request.
 type httpClient struct {

@@ -48,7 +48,7 @@ func TestSoleVoterOfTwoNodesServesAfterARestartWithoutItsPeer(t *testing.T) {
 	}
 	require.NoError(t, voter.Restart())
 	_, err := f.handle.Put(f.withTimeout(harness.WaitTimeout), []byte("key"), nil)
-	require.NoError(t, err)
+	require.NoError(t, err, "the sole voter refused a put")
 }
 
 func TestOneNodeClusterGrowsAcrossRebootsAndItsOldDiskDoesNotServe(t *testing.T) {

@@ -19,36 +19,55 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
+var (
+	namePattern     = flag.String("run", "", "check only the safeguards whose name matches this regular expression")
+	isVerbose       = flag.Bool("v", false, "print the output of each test that catches a removal")
+	isListed        = flag.Bool("list", false, "only print each safeguard with the directory and name of its test")
+	randomSeedCount = flag.Int("random", 0, "instead of the guarding tests, run this many seeds of the random simulation and report how many fail")
+	binaryDirectory = flag.String("binaries", "", "the absolute path of a directory with the unmodified tests of each package, as PACKAGE.test; by default they are built")
+)
+
 func main() {
-	pattern := flag.String("run", "", "check only the safeguards whose name matches this regular expression")
-	isVerbose := flag.Bool("v", false, "print the output of each test that catches a removal")
-	seedCount := flag.Int("random", 0, "instead of the guarding tests, run this many seeds of the random simulation and report how many fail")
 	flag.Parse()
-	check := func(s safeguard, editedFiles map[string]string) (string, error) {
-		return checkGuard(s, editedFiles, *isVerbose)
-	}
-	if *seedCount > 0 {
-		check = newSeedCounter(*seedCount)
-	}
-	if err := checkSafeguards(*pattern, check); err != nil {
+	if err := run(); err != nil {
 		fmt.Fprintln(os.Stderr, "safeguards:", err)
 		os.Exit(1)
 	}
 }
 
-// checkFunc checks s, given the files that its removal changes, and returns a result to print.
-type checkFunc func(s safeguard, editedFiles map[string]string) (string, error)
-
-// checkSafeguards calls check for each safeguard that pattern selects, and prints its result.
-func checkSafeguards(pattern string, check checkFunc) error {
-	filter, err := regexp.Compile(pattern)
+func run() error {
+	filter, err := regexp.Compile(*namePattern)
 	if err != nil {
 		return fmt.Errorf("-run: %w", err)
 	}
 	selected := slices.DeleteFunc(slices.Clone(safeguards), func(s safeguard) bool { return !filter.MatchString(s.name) })
-	if len(selected) == 0 {
-		return fmt.Errorf("-run %q matches no safeguard", pattern)
+	switch {
+	case len(selected) == 0:
+		return fmt.Errorf("-run %q matches no safeguard", filter)
+	case *isListed:
+		for _, s := range selected {
+			fmt.Printf("%-36s %-32s %s\n", s.name, s.guard.directory, s.guard.name)
+		}
+		return nil
+	case *randomSeedCount > 0:
+		return checkSafeguards(selected, newSeedCounter(*randomSeedCount))
+	case *binaryDirectory == "":
+		if *binaryDirectory, err = os.MkdirTemp("", "driftproof-safeguards-"); err != nil {
+			return err
+		}
+		defer os.RemoveAll(*binaryDirectory)
+		if err := buildTestBinaries(selected, *binaryDirectory); err != nil {
+			return err
+		}
 	}
+	return checkSafeguards(selected, checkGuard)
+}
+
+// checkFunc checks s, given the files that its removal changes, and returns a result to print.
+type checkFunc func(s safeguard, editedFiles map[string]string) (string, error)
+
+// checkSafeguards calls check for each of selected, and prints its result.
+func checkSafeguards(selected []safeguard, check checkFunc) error {
 	anchors, err := findAnchors(".")
 	if err != nil {
 		return err
@@ -78,8 +97,8 @@ func checkSafeguards(pattern string, check checkFunc) error {
 }
 
 // checkGuard requires that the guarding test passes with the safeguard, and fails with the expected message without it.
-func checkGuard(s safeguard, editedFiles map[string]string, isVerbose bool) (string, error) {
-	intact, err := runTest(s.guard, nil)
+func checkGuard(s safeguard, editedFiles map[string]string) (string, error) {
+	intact, err := runPrebuiltTest(s.guard, *binaryDirectory)
 	if err != nil {
 		return "", err
 	}
@@ -93,7 +112,7 @@ func checkGuard(s safeguard, editedFiles map[string]string, isVerbose bool) (str
 	if err := removed.checkFailure(s.expected); err != nil {
 		return "", fmt.Errorf("%w:\n%s", err, removed.output)
 	}
-	if isVerbose {
+	if *isVerbose {
 		return "caught:\n" + removed.output, nil
 	}
 	return "caught by " + s.guard.name, nil

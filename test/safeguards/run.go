@@ -10,6 +10,8 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+
+	"github.com/driftproof/driftproof/internal/tools/localcluster/clustertest"
 )
 
 // threadsPerTest is the GOMAXPROCS of each build and test. Several run at once.
@@ -51,6 +53,9 @@ func writeOverlay(directory string, contents map[string]string) (string, error) 
 // testRun is the verbose output of one test.
 type testRun struct{ name, output string }
 
+// getPattern returns the value of -run that selects only t.
+func (t test) getPattern() string { return "^" + strings.ReplaceAll(t.name, "/", "$/^") + "$" }
+
 // runTest builds and runs t with editedFiles. A failure of the build or the test is in the output, and is not an error.
 func runTest(t test, editedFiles map[string]string, testFlags ...string) (testRun, error) {
 	directory, err := os.MkdirTemp("", "driftproof-safeguard-")
@@ -62,11 +67,44 @@ func runTest(t test, editedFiles map[string]string, testFlags ...string) (testRu
 	if err != nil {
 		return testRun{}, err
 	}
-	pattern := "^" + strings.ReplaceAll(t.name, "/", "$/^") + "$"
-	arguments := []string{"test", "-vet=off", "-count=1", "-v", "-run", pattern, "./" + t.directory}
+	// Compiling takes most of the time. It is faster without inlining and debug information, and with a larger GOGC, which the test does not get.
+	arguments := []string{"test", "-gcflags=./...=-l -dwarf=false", "-exec=env -u GOGC", "-vet=off", "-count=1", "-v", "-run", t.getPattern(), "./" + t.directory}
 	command := exec.Command("go", append(arguments, testFlags...)...)
-	// In GOFLAGS the overlay also applies to a binary that the test builds.
-	command.Env = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(threadsPerTest), "GOFLAGS="+os.Getenv("GOFLAGS")+" -overlay="+overlayPath)
+	// In GOFLAGS the overlay also applies to a binary that the test builds. A prebuilt one would lack the edits.
+	command.Env = append(os.Environ(), "GOGC=400", "GOFLAGS="+os.Getenv("GOFLAGS")+" -overlay="+overlayPath, clustertest.BinaryVariable+"=")
+	return runCommand(t, command)
+}
+
+// runPrebuiltTest runs t from the binary of its package in binaryDirectory.
+func runPrebuiltTest(t test, binaryDirectory string) (testRun, error) {
+	command := exec.Command(getBinaryPath(binaryDirectory, t.directory), "-test.v", "-test.timeout=10m", "-test.run", t.getPattern())
+	command.Dir = t.directory
+	return runCommand(t, command)
+}
+
+func getBinaryPath(binaryDirectory, packageDirectory string) string {
+	return filepath.Join(binaryDirectory, packageDirectory+".test")
+}
+
+// buildTestBinaries builds the unmodified package of each guard into binaryDirectory.
+func buildTestBinaries(selected []safeguard, binaryDirectory string) error {
+	isBuilt := map[string]bool{}
+	for _, s := range selected {
+		directory := s.guard.directory
+		if isBuilt[directory] {
+			continue
+		}
+		isBuilt[directory] = true
+		command := exec.Command("go", "test", "-c", "-vet=off", "-o", getBinaryPath(binaryDirectory, directory), "./"+directory)
+		if output, err := command.CombinedOutput(); err != nil {
+			return fmt.Errorf("%s: %w\n%s", command, err, output)
+		}
+	}
+	return nil
+}
+
+func runCommand(t test, command *exec.Cmd) (testRun, error) {
+	command.Env = append(command.Environ(), "GOMAXPROCS="+strconv.Itoa(threadsPerTest))
 	output, err := command.CombinedOutput()
 	if _, isExit := errors.AsType[*exec.ExitError](err); isExit {
 		err = nil

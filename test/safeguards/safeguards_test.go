@@ -14,6 +14,14 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+// genericFailures is what assertions without a message print.
+const genericFailures = `Not equal:
+	expected: false
+	actual  : true
+	Should be true. Should be false. Should be zero, but was 1. Should not be zero. Should be empty. Should NOT be empty. Should not be: 1
+	An error is expected but got nil. Received unexpected error: Expected nil, but got: 1. Expected value not to be nil. Condition never satisfied
+	"2" is not less than or equal to "1". "1" is not greater than or equal to "2". "a" does not contain "b". --- FAIL`
+
 func TestTableMatchesSourceTestsAndDocumentation(t *testing.T) {
 	t.Chdir("../..")
 	documentation, err := os.ReadFile("test/safeguards/README.md")
@@ -29,7 +37,7 @@ func TestTableMatchesSourceTestsAndDocumentation(t *testing.T) {
 			require.NotEmpty(t, s.edits)
 			_, err := anchors.applyEdits(s)
 			require.NoError(t, err)
-			require.False(t, regexp.MustCompile(s.expected).MatchString(""), "the expected pattern matches any output")
+			require.NotRegexp(t, s.expected, genericFailures, "expected matches an unrelated failure: give the assertion a message, and expect that")
 
 			function, _, _ := strings.Cut(s.guard.name, "/")
 			require.True(t, strings.Contains(readTestSource(t, s.guard.directory), "func "+function+"("), "%s has no %s", s.guard.directory, function)

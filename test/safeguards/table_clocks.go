@@ -14,27 +14,27 @@ var clockSafeguards = []safeguard{
 		},
 	},
 	{
-		name: "T6-step", guard: test{"internal/replica/clustertime", "TestWallClockStepIsDetectedWithoutAMessage"}, expected: `Not equal`,
+		name: "T6-step", guard: test{"internal/replica/clustertime", "TestWallClockStepIsDetectedWithoutAMessage"}, expected: `the step was judged wrongly`,
 		edits: []edit{replace(" && (now.Offset()-t.verifiedOffset).Abs() <= c.config.MaxClockSkew", "")},
 	},
 	{
-		name: "T6-new-measurements", guard: test{"internal/replica/clustertime", "TestStepToAnOutdatedMeasurementIsNotVerified"}, expected: `Not equal`,
+		name: "T6-new-measurements", guard: test{"internal/replica/clustertime", "TestStepToAnOutdatedMeasurementIsNotVerified"}, expected: `an outdated measurement verified the clock`,
 		edits: []edit{replace("c.sample.restart(now)", "if c.sample.measurements == nil { c.sample.restart(now) }")},
 	},
 	{
-		name: "T6-half-of-the-weight", guard: test{"internal/replica/clustertime", "TestTwoIsolatedNodesNeverVerifyEachOther"}, expected: `Not equal`,
+		name: "T6-half-of-the-weight", guard: test{"internal/replica/clustertime", "TestTwoIsolatedNodesNeverVerifyEachOther"}, expected: `the isolated nodes verified each other`,
 		edits: []edit{replace("return own.count > other.count && ", "return own.count > other.count+1 || ")},
 	},
 	{
-		name: "T6-zone-weights", guard: test{"internal/replica/clustertime", "TestCheckResultOnEachSideOfAPartitionBetweenUnequalZones"}, expected: `Not equal`,
+		name: "T6-zone-weights", guard: test{"internal/replica/clustertime", "TestCheckResultOnEachSideOfAPartitionBetweenUnequalZones"}, expected: `the zones do not have equal weights`,
 		edits: []edit{replace("1 / float64(zoneSizes[member.Zone])", "float64(len(zoneSizes)) / float64(len(members))")},
 	},
 	{
-		name: "T6-drift", guard: test{"internal/replica/clustertime", "TestPartitionKeepsAVerifiedClockAndDriftEndsIt"}, expected: `Not equal`,
+		name: "T6-drift", guard: test{"internal/replica/clustertime", "TestPartitionKeepsAVerifiedClockAndDriftEndsIt"}, expected: `a drifted clock stayed verified`,
 		edits: []edit{replace("t.isVerified, c.nextCheckAt = false, ", "c.nextCheckAt = "), replace("t.acceptedOffset, t.verifiedOffset, t.heldCorrection = p.findRefutingOffset(), 0, 0", "")},
 	},
 	{
-		name: "T6-grant-needs-agreement", guard: test{"internal/replica/lease", "TestRequestOfAnUndetectedWrongClockIsRefused"}, expected: `is not less than`,
+		name: "T6-grant-needs-agreement", guard: test{"internal/replica/lease", "TestRequestOfAnUndetectedWrongClockIsRefused"}, expected: `a wrong clock obtained a grant`,
 		edits: []edit{skipGrantClockCheck},
 	},
 	{
@@ -42,11 +42,11 @@ var clockSafeguards = []safeguard{
 		edits: []edit{replace("a.stableDuration >= holdoverDuration", "true")},
 	},
 	{
-		name: "time-holdover-ends", guard: test{"internal/replica/clustertime", "TestCommonStepIsFollowedOnlyAfterTheHoldover"}, expected: `expected: 1h0m0s\s+actual  : 0s`,
+		name: "time-holdover-ends", guard: test{"internal/replica/clustertime", "TestCommonStepIsFollowedOnlyAfterTheHoldover"}, expected: `the holdover did not end`,
 		edits: []edit{replace("a.stableDuration >= holdoverDuration", "false")},
 	},
 	{
-		name: "time-common-step", guard: test{"internal/replica/clustertime", "TestNodeWhoseMonotonicClockStoppedFollowsItsWallClock"}, expected: `Should be zero, but was -1m`,
+		name: "time-common-step", guard: test{"internal/replica/clustertime", "TestNodeWhoseMonotonicClockStoppedFollowsItsWallClock"}, expected: `the node did not follow its wall clock`,
 		edits: []edit{replace("	if p.isWallEstablished() {", "	if t.acceptedOffset != 0 { return t.acceptedOffset }\n	if p.isWallEstablished() {")},
 	},
 	{
@@ -77,11 +77,11 @@ var clockSafeguards = []safeguard{
 		edits: []edit{replace("return a.isContested && ", "return false && ")},
 	},
 	{
-		name: "time-grant-limit", guard: test{"internal/replica/lease", "TestRequestFarAheadOfTheClusterTimeIsRefused"}, expected: `is not less than`,
+		name: "time-grant-limit", guard: test{"internal/replica/lease", "TestRequestFarAheadOfTheClusterTimeIsRefused"}, expected: `a grant is far ahead of the cluster time`,
 		edits: []edit{skipGrantLimit},
 	},
 	{
-		name: "time-sole-voter", guard: test{"test/knownfailures", "TestSoleVoterOfTwoNodesServesAfterARestartWithoutItsPeer"}, expected: `clock_skew`,
+		name: "time-sole-voter", guard: test{"test/knownfailures", "TestSoleVoterOfTwoNodesServesAfterARestartWithoutItsPeer"}, expected: `clock_skew.*\s+Test:.*\s+Messages:\s+the sole voter refused a put`,
 		edits: []edit{replace("SetSoleVoter(hasSoleVoter)", "SetSoleVoter(false)")},
 	},
 	{
@@ -89,19 +89,19 @@ var clockSafeguards = []safeguard{
 		edits: []edit{replace("c.cover(t, maxGranted, now)", "")},
 	},
 	{
-		name: "time-minimum-spreads", guard: test{"internal/replica/clustertime", "TestCeilingFarAheadOnOneNodeAdvancesEveryNodeUntilTheClocksCatchUp"}, expected: `Should be false`,
+		name: "time-minimum-spreads", guard: test{"internal/replica/clustertime", "TestCeilingFarAheadOnOneNodeAdvancesEveryNodeUntilTheClocksCatchUp"}, expected: `a node is behind the ceiling`,
 		edits: []edit{replace("c.adoptMinimum(t, time.Duration(message.Minimum), now)", "")},
 	},
 	{
-		name: "time-catch-up", guard: inSimulation("TestTimestampsReturnToTheClocks"), expected: `is not less than "100ms"`,
+		name: "time-catch-up", guard: inSimulation("TestTimestampsReturnToTheClocks"), expected: `timestamps stayed ahead of the clocks`,
 		edits: []edit{replace(" / 100 * catchUpPercent", "")},
 	},
 	{
-		name: "T4-premature-floor", guard: inSimulation("TestSlowLinkMovesNoTimestampBeyondTheBound"), expected: `is not less than "1.75s"`,
+		name: "T4-premature-floor", guard: inSimulation("TestSlowLinkMovesNoTimestampBeyondTheBound"), expected: `the slow link moved a timestamp beyond the bound`,
 		edits: []edit{replace("lead > s.maxClockSkew+ceilingWindow*3/2", "false")},
 	},
 	{
-		name: "fix-added-round-trips", guard: test{"internal/replica/lease", "TestSuccessiveFloorsDoNotAddUpRoundTrips"}, expected: `is not less than`,
+		name: "fix-added-round-trips", guard: test{"internal/replica/lease", "TestSuccessiveFloorsDoNotAddUpRoundTrips"}, expected: `the round trips of successive floors added up`,
 		edits: []edit{replace("max(ceiling.Add(roundTrip), minimum)", "max(ceiling, minimum).Add(roundTrip)")},
 	},
 }

@@ -18,7 +18,7 @@ var regressionSafeguards = []safeguard{
 		edits: []edit{replace("defer state.releaseMemory()", "")},
 	},
 	{
-		name: "fix-connection-limit", guard: test{"internal/rpc/connlimit", "TestSilentConnectionsDisplaceOnlyEachOther"}, expected: `Not equal`,
+		name: "fix-connection-limit", guard: test{"internal/rpc/connlimit", "TestSilentConnectionsDisplaceOnlyEachOther"}, expected: `the oldest silent connections stayed open`,
 		edits: []edit{replace("&l.classes[Unauthenticated]; state.OpenCount == state.Limit", "&l.classes[Unauthenticated]; false")},
 	},
 	{
@@ -49,7 +49,7 @@ var regressionSafeguards = []safeguard{
 		edits: []edit{replace("status.RaftState != raft.StateFollower", "status.RaftState == raft.StateLeader")},
 	},
 	{
-		name: "fix-epoch-without-heartbeats", guard: test{"internal/replica/lease", "TestFramesWithoutHeartbeatsExtendAnEpochForALimitedTime"}, expected: `expected: false\s+actual  : true`,
+		name: "fix-epoch-without-heartbeats", guard: test{"internal/replica/lease", "TestFramesWithoutHeartbeatsExtendAnEpochForALimitedTime"}, expected: `the epoch has the wrong length`,
 		edits: []edit{replace(" || now.Monotonic-peer.HeartbeatAt >= 3*Period", "")},
 	},
 	{
@@ -57,19 +57,19 @@ var regressionSafeguards = []safeguard{
 		edits: []edit{replace("written >= r.readClock().Add(-maxReadRewind)", "true")},
 	},
 	{
-		name: "fix-recovered-disk", guard: inSimulation("TestStaggeredStallOfAllDisksCostsNoElection"), expected: `Should be zero, but was`,
+		name: "fix-recovered-disk", guard: inSimulation("TestStaggeredStallOfAllDisksCostsNoElection"), expected: `the staggered stall caused elections`,
 		edits: []edit{replace(" || now.Monotonic < time.Duration(s.slowUntil.Load())", "")},
 	},
 	{
-		name: "fix-own-pause", guard: inSimulation("TestPauseOfAllNodesCostsNoElection"), expected: `Should be zero, but was`,
+		name: "fix-own-pause", guard: inSimulation("TestPauseOfAllNodesCostsNoElection"), expected: `the pause caused elections`,
 		edits: []edit{replace("t.pause.recordTick(now.Monotonic, interval)", "true")},
 	},
 	{
-		name: "fix-slow-sync-election", guard: inSimulation("TestElectionsAllowForSlowSyncs"), expected: `is not less than or equal to "180"`,
+		name: "fix-slow-sync-election", guard: inSimulation("TestElectionsAllowForSlowSyncs"), expected: `slow syncs caused too many elections`,
 		edits: []edit{replace(" + 4*conditions.SyncLatency", "")},
 	},
 	{
-		name: "fix-handoff-election", guard: inSimulation("TestHandoffCostsOneElection"), expected: `expected: 0xc\s+actual  : `,
+		name: "fix-handoff-election", guard: inSimulation("TestHandoffCostsOneElection"), expected: `a handoff did not cost exactly one election`,
 		edits: []edit{replace("if release.HasSuccessor {", "if false {")},
 	},
 }

@@ -41,7 +41,7 @@ var ruleSafeguards = []safeguard{
 		edits: []edit{replace("(tenant, key) {\n\t\tswitch write.mutation.Kind", "(tenant, nil) {\nswitch write.mutation.Kind")},
 	},
 	{
-		name: "B1-durable-grant", guard: test{"internal/replica/lease", "TestDiskStallStopsTheCeilingButNotTheLease"}, expected: `is not less than or equal to`,
+		name: "B1-durable-grant", guard: test{"internal/replica/lease", "TestDiskStallStopsTheCeilingButNotTheLease"}, expected: `a grant exceeds the durable record`,
 		edits: []edit{replace("min(peer.requested, t.maxGranted)", "peer.requested")},
 	},
 	{
@@ -189,11 +189,11 @@ var ruleSafeguards = []safeguard{
 		edits: []edit{replace("!call.Request.Resolved", "!call.Request.Resolved && read.getOldestTimestamp() >= r.state.Watermark")},
 	},
 	{
-		name: "N3-unresolved-attempt", guard: inSimulation("TestRetryAcrossARecreationIsNotAppliedTwice"), expected: `Not equal`,
+		name: "N3-unresolved-attempt", guard: inSimulation("TestRetryAcrossARecreationIsNotAppliedTwice"), expected: `the retry across the re-creation has the wrong outcome`,
 		edits: []edit{replace("return !d.request.ChecksFenceFirst", "return true")},
 	},
 	{
-		name: "N3-snapshot-holds-own-id", guard: test{"internal/cluster/catalog", "TestSnapshotHoldsOnlyTheRequestedTenant"}, expected: `Not equal`,
+		name: "N3-snapshot-holds-own-id", guard: test{"internal/cluster/catalog", "TestSnapshotHoldsOnlyTheRequestedTenant"}, expected: `expected CODE_TENANT_NOT_FOUND, got error <nil>`,
 		edits: []edit{replace("owner.GetId() != request.TenantId", "owner == nil")},
 	},
 	{
@@ -205,7 +205,7 @@ var ruleSafeguards = []safeguard{
 		edits: []edit{replace("limit = min(limit, hold.timestamp)", "")},
 	},
 	{
-		name: "G1-running-time", guard: test{"internal/cluster/catalog", "TestForwardClockStepSweepsNothingEarly"}, expected: `Should be zero, but was`,
+		name: "G1-running-time", guard: test{"internal/cluster/catalog", "TestForwardClockStepSweepsNothingEarly"}, expected: `the clock step advanced the safe point`,
 		edits: []edit{replace("return min(expired, now.Add(-retention))", "return max(expired, now.Add(-retention))")},
 	},
 	{
@@ -221,7 +221,7 @@ var ruleSafeguards = []safeguard{
 		edits: []edit{replace("keyspace.TenantSpan(read.Call.tenant())", "keyspace.Span(d.view.Span)")},
 	},
 	{
-		name: "G3-rescan-tombstone-order", guard: test{"internal/storage/mvcc", "TestRescanResumesAfterRestartAndRemovesTombstoneLast"}, expected: `Expected nil, but got`,
+		name: "G3-rescan-tombstone-order", guard: test{"internal/storage/mvcc", "TestRescanResumesAfterRestartAndRemovesTombstoneLast"}, expected: `a deleted value reappeared`,
 		edits: []edit{replace("if bytes.Compare(newest, keys.start) < 0 {",
 			"if decodeSuffix(newest).kind != kindValue { _ = s.deleteKey(newest, 0) }\nif bytes.Compare(newest, keys.start) < 0 {")},
 	},
@@ -247,7 +247,7 @@ var ruleSafeguards = []safeguard{
 		edits: []edit{replace("!routeReaches(response.Route, span.End)", "false")},
 	},
 	{
-		name: "G4-stale-sweep", guard: test{"internal/storage/mvcc", "TestSweepPlannedBeforeImportIsDropped"}, expected: `Should be zero, but was`,
+		name: "G4-stale-sweep", guard: test{"internal/storage/mvcc", "TestSweepPlannedBeforeImportIsDropped"}, expected: `a stale sweep was committed`,
 		edits: []edit{replace("e.garbage.find(s.shard) != s.index || ", "")},
 	},
 }

@@ -118,6 +118,6 @@ func (f *fixture) requireSuccess(input string, arguments ...string) string {
 func (f *fixture) requireFailure(input string, arguments ...string) string {
 	f.t.Helper()
 	_, diagnostics, err := f.runCommand(input, arguments...)
-	require.EqualError(f.t, err, "exit status 1", diagnostics)
+	require.EqualError(f.t, err, "exit status 1", "%q did not fail: %s", arguments, diagnostics)
 	return diagnostics
 }

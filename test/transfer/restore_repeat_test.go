@@ -124,6 +124,6 @@ func TestRestoreIsRepeatedAndResumedAfterTheRetention(t *testing.T) {
 	tenant, changedAt := target.changeRestoredKeys()
 	expected := target.readCluster()
 	target.waitForWatermark(tenant, changedAt)
-	require.ErrorContains(t, resume(), "below the watermark")
+	require.ErrorContains(t, resume(), "below the watermark", "a restore resumed after the retention")
 	require.Equal(t, expected, target.readCluster(), "the first command overwrote later writes")
 }

@@ -160,5 +160,5 @@ func (f *fixture) loseMessages(seed uint64) {
 }
 
 func requireCode(t require.TestingT, expected wire.Code, err error) {
-	require.Equal(t, expected, wire.CodeOf(err), "error: %v", err)
+	require.Equal(t, expected, wire.CodeOf(err), "expected %v, got error %v", expected, err)
 }

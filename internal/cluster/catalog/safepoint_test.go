@@ -34,7 +34,7 @@ func TestForwardClockStepSweepsNothingEarly(t *testing.T) {
 		require.NoError(f, err)
 		f.advanceFor(5 * tick)
 		f.clock.SetOffset(time.Hour)
-		require.Zero(f, f.advanceFor(retention-6*tick).Timestamp)
+		require.Zero(f, f.advanceFor(retention-6*tick).Timestamp, "the clock step advanced the safe point")
 		require.Equal(f, snapshot.Timestamp, f.advanceFor(time.Minute-retention).Timestamp)
 		require.Greater(f, f.advanceFor(3*tick).Timestamp, snapshot.Timestamp)
 	})

@@ -27,7 +27,7 @@ func TestLongerLogPrecedesANewerDescriptor(t *testing.T) {
 	shards, _, err := answers.planShards(5)
 	require.NoError(t, err)
 	require.Len(t, shards, 1)
-	require.EqualValues(t, 3, shards[0].Survivor.NodeId)
+	require.EqualValues(t, 3, shards[0].Survivor.NodeId, "the survivor does not have the longest log")
 }
 
 // Node 1 holds all shards, and node 2 is lost. Shard 3 was merged into shard 2, from which shard 4 has split.

@@ -117,7 +117,7 @@ func TestWallClockStepIsDetectedWithoutAMessage(t *testing.T) {
 	c.run(time.Second)
 	for _, offset := range []time.Duration{0, time.Second, 0, -time.Second, 300 * time.Millisecond} {
 		c.nodes[0].wallOffset = offset
-		require.Equal(t, offset.Abs() > testMaxClockSkew, c.nodes[0].Read().IsUnverified, offset)
+		require.Equal(t, offset.Abs() > testMaxClockSkew, c.nodes[0].Read().IsUnverified, "the step was judged wrongly: %v", offset)
 	}
 }
 
@@ -127,7 +127,7 @@ func TestStepToAnOutdatedMeasurementIsNotVerified(t *testing.T) {
 	c.run(time.Second)
 	c.nodes[0].wallOffset, c.nodes[0].partition, c.nodes[1].wallOffset = -5*time.Second, 1, 0
 	c.run(time.Second)
-	require.Equal(t, []int{0}, c.listUnverified())
+	require.Equal(t, []int{0}, c.listUnverified(), "an outdated measurement verified the clock")
 }
 
 func TestTwoIsolatedNodesNeverVerifyEachOther(t *testing.T) {
@@ -140,7 +140,7 @@ func TestTwoIsolatedNodesNeverVerifyEachOther(t *testing.T) {
 					node.wallOffset, node.partition = time.Hour, 1
 				}
 				c.run(10 * time.Second)
-				require.Equal(t, []int{0, 1}, c.listUnverified())
+				require.Equal(t, []int{0, 1}, c.listUnverified(), "the isolated nodes verified each other")
 			})
 		}
 	}
@@ -157,7 +157,7 @@ func TestCheckResultOnEachSideOfAPartitionBetweenUnequalZones(t *testing.T) {
 			c.members[index].Zone, c.nodes[index].partition = string(zone), min(int(zone-'a'), 1)
 		}
 		c.run(10 * time.Second)
-		require.Equal(t, expected, c.listUnverified(), zones)
+		require.Equal(t, expected, c.listUnverified(), "the zones do not have equal weights: %s", zones)
 	}
 }
 
@@ -169,7 +169,7 @@ func TestPartitionKeepsAVerifiedClockAndDriftEndsIt(t *testing.T) {
 	require.Empty(t, c.listUnverified())
 	c.nodes[0].partition, c.nodes[0].wallOffset, c.nodes[0].monotonicOffset = 0, time.Second, c.nodes[0].monotonicOffset+time.Second
 	c.run(checkInterval)
-	require.Equal(t, []int{0}, c.listUnverified())
+	require.Equal(t, []int{0}, c.listUnverified(), "a drifted clock stayed verified")
 }
 
 func TestCommonStepIsFollowedOnlyAfterTheHoldover(t *testing.T) {
@@ -182,7 +182,7 @@ func TestCommonStepIsFollowedOnlyAfterTheHoldover(t *testing.T) {
 		require.Empty(t, c.listUnverified())
 		require.Zero(t, c.nodes[0].getError())
 		c.run(2 * time.Second)
-		require.Equal(t, time.Hour, c.nodes[0].getError())
+		require.Equal(t, time.Hour, c.nodes[0].getError(), "the holdover did not end")
 	}
 }
 
@@ -193,7 +193,7 @@ func TestNodeWhoseMonotonicClockStoppedFollowsItsWallClock(t *testing.T) {
 	c.nodes[0].monotonicOffset -= time.Minute
 	c.run(queryInterval)
 	require.Empty(t, c.listUnverified())
-	require.Zero(t, c.nodes[0].getError())
+	require.Zero(t, c.nodes[0].getError(), "the node did not follow its wall clock")
 }
 
 func TestSlowRoundTripIsNoEvidenceOfSkew(t *testing.T) {
@@ -225,7 +225,7 @@ func TestCeilingFarAheadOnOneNodeAdvancesEveryNodeUntilTheClocksCatchUp(t *testi
 	c.run(500 * time.Millisecond)
 	require.False(t, slices.ContainsFunc(c.nodes, func(node *testNode) bool {
 		return node.Read().Timestamp().Add(testMaxClockSkew) < c.nodes[0].maxGranted || node.getError() > lead
-	}))
+	}), "a node is behind the ceiling")
 	c.run(lead * 100 / (100 - catchUpPercent))
 	require.False(t, slices.ContainsFunc(c.nodes, func(node *testNode) bool { return node.getError() != 0 }))
 }

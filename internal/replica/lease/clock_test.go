@@ -59,7 +59,7 @@ func TestSuccessiveFloorsDoNotAddUpRoundTrips(t *testing.T) {
 		node.Demand(node.Snapshot().MaxGranted+1, node.read())
 		request := node.send(peer)
 		require.LessOrEqual(t, hlc.Timestamp(request.heartbeat.RequestedCeiling).Sub(node.read().Timestamp()),
-			testMaxClockSkew+ceilingWindow/2+maxRoundTrip+grantSlack)
+			testMaxClockSkew+ceilingWindow/2+maxRoundTrip+grantSlack, "the round trips of successive floors added up")
 		peer.receive(request)
 		peer.sync()
 		node.receive(peer.send(node))
@@ -80,7 +80,7 @@ func TestRequestOfAnUndetectedWrongClockIsRefused(t *testing.T) {
 		require.NotZero(t, frame.heartbeat.RequestedCeiling)
 		grantor.receive(frame)
 		grantor.sync()
-		require.Less(t, grantor.Snapshot().MaxGranted.Sub(grantor.read().Timestamp()), 2*time.Second)
+		require.Less(t, grantor.Snapshot().MaxGranted.Sub(grantor.read().Timestamp()), 2*time.Second, "a wrong clock obtained a grant")
 	}
 }
 

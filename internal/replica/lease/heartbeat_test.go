@@ -21,7 +21,7 @@ func TestDiskStallStopsTheCeilingButNotTheLease(t *testing.T) {
 		reaction, _ := grantor.receive(frame)
 		require.True(t, reaction.NeedsSync)
 		holder.receive(grantor.send(holder))
-		require.LessOrEqual(t, uint64(holder.findPeer(grantor).Grant.Ceiling), grantor.record.MaxGranted)
+		require.LessOrEqual(t, uint64(holder.findPeer(grantor).Grant.Ceiling), grantor.record.MaxGranted, "a grant exceeds the durable record")
 		require.Greater(t, holder.findPeer(grantor).Grant.LeaseUntil, holder.read().Monotonic)
 	}
 	require.Empty(t, grantor.MarkDurable(record), "the stalled record does not cover the newest request")

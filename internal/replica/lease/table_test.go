@@ -38,7 +38,7 @@ func TestFramesWithoutHeartbeatsExtendAnEpochForALimitedTime(t *testing.T) {
 		network.elapsed += Period
 		grantor.Admit(holder.id, holder.origin, grantor.read())
 		grantor.EndSilentEpochs(grantor.read())
-		require.Equal(t, isAlive, grantor.findPeer(holder).IsAlive())
+		require.Equal(t, isAlive, grantor.findPeer(holder).IsAlive(), "the epoch has the wrong length")
 	}
 }
 

@@ -102,7 +102,7 @@ func TestInvalidCommandStopsTheNode(t *testing.T) {
 				require.NoError(t, host.failure)
 				require.EqualValues(t, 2, state.AppliedIndex)
 			} else {
-				require.ErrorContains(t, host.failure, test.expectedError)
+				require.ErrorContains(t, host.failure, test.expectedError, "the node did not stop with %q", test.expectedError)
 				require.Zero(t, state.AppliedIndex)
 			}
 		})

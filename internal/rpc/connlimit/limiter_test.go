@@ -56,7 +56,7 @@ func TestSilentConnectionsDisplaceOnlyEachOther(t *testing.T) {
 	require.NoError(t, err)
 	silent := []*Connection{f.acceptConnection(), f.acceptConnection(), f.acceptConnection(), f.acceptConnection()}
 	require.Equal(t, []bool{true, true, true}, listOpen(peer, client, handshake))
-	require.Equal(t, []bool{false, false, true, true}, listOpen(silent...))
+	require.Equal(t, []bool{false, false, true, true}, listOpen(silent...), "the oldest silent connections stayed open")
 	require.Equal(t, Stats{OpenCount: 3, Limit: 3, EvictedCount: 2}, f.GetStats(Unauthenticated))
 
 	require.NoError(t, silent[0].BeginRequest(Client, nil))

@@ -32,7 +32,7 @@ func TestRescanResumesAfterRestartAndRemovesTombstoneLast(t *testing.T) {
 		stepCount := f.commitSweep(sweep)
 		require.LessOrEqual(t, stepCount, maxRescanEntries+1)
 		removedCount += stepCount
-		require.Nil(t, f.get("hot", stamp))
+		require.Nil(t, f.get("hot", stamp), "a deleted value reappeared")
 		f.restart()
 	}
 	require.Equal(t, entryCount+1, removedCount)

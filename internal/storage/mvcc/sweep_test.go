@@ -237,7 +237,7 @@ func TestSweepPlannedBeforeImportIsDropped(t *testing.T) {
 	f.put("key", 2, nil)
 	sweep := f.planSweep(2)
 	require.NoError(t, f.stageShard(shard, chunks).Install(shard.State.Shard.Span()))
-	require.Zero(t, f.commitSweep(sweep))
+	require.Zero(t, f.commitSweep(sweep), "a stale sweep was committed")
 	require.Equal(t, testValue, f.get("key", 2))
 }
 

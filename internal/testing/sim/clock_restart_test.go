@@ -44,6 +44,6 @@ func TestSlowLinkMovesNoTimestampBeyondTheBound(t *testing.T) {
 		c.Sleep(8 * time.Second)
 		c.HealNetwork()
 		leader.Kill()
-		require.Less(c, client.MustPut(tenant, "key").Timestamp.Sub(c.Now().Timestamp()), maxClockSkew+time.Second)
+		require.Less(c, client.MustPut(tenant, "key").Timestamp.Sub(c.Now().Timestamp()), maxClockSkew+time.Second, "the slow link moved a timestamp beyond the bound")
 	})
 }

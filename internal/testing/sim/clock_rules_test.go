@@ -148,6 +148,6 @@ func TestTimestampsReturnToTheClocks(t *testing.T) {
 		put := client.MustPut(tenant, "key")
 		require.Less(c, time.Duration(put.Returned-put.Invoked), 100*time.Millisecond)
 		c.Sleep(6 * clockError)
-		require.Less(c, client.MustPut(tenant, "key").Timestamp.Sub(c.Now().Timestamp()), 100*time.Millisecond)
+		require.Less(c, client.MustPut(tenant, "key").Timestamp.Sub(c.Now().Timestamp()), 100*time.Millisecond, "timestamps stayed ahead of the clocks")
 	})
 }

@@ -46,7 +46,7 @@ func TestRetryAcrossARecreationIsNotAppliedTwice(t *testing.T) {
 				if expected == wire.Code_CODE_OUTCOME_UNKNOWN { // The stored result could be that of an earlier call.
 					write.IdempotencyID = c.NewIdempotencyID()
 				}
-				require.Equal(c, expected, stale.Write(kvclient.TenantInfo{Name: predecessor.Name}, "other", write).Code)
+				require.Equal(c, expected, stale.Write(kvclient.TenantInfo{Name: predecessor.Name}, "other", write).Code, "the retry across the re-creation has the wrong outcome")
 				require.Equal(c, wire.Code_CODE_KEY_NOT_FOUND, stale.Get(successor, "other", Read{}).Code)
 			})
 		})

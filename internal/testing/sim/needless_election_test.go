@@ -28,7 +28,7 @@ func TestStaggeredStallOfAllDisksCostsNoElection(t *testing.T) {
 				node.StallDisk(2 * time.Second)
 				c.Sleep(150 * time.Millisecond)
 			}
-		}))
+		}), "the staggered stall caused elections")
 	})
 }
 
@@ -45,7 +45,7 @@ func TestPauseOfAllNodesCostsNoElection(t *testing.T) {
 				resume()
 				c.Sleep(30 * time.Millisecond)
 			}
-		}))
+		}), "the pause caused elections")
 	})
 }
 
@@ -64,7 +64,7 @@ func TestHandoffCostsOneElection(t *testing.T) {
 				c.HealNetwork()
 				client.MustPut(tenant, "key")
 			}
-		}))
+		}), "a handoff did not cost exactly one election")
 	})
 }
 
@@ -82,6 +82,6 @@ func TestElectionsAllowForSlowSyncs(t *testing.T) {
 		for _, node := range c.Nodes {
 			electionCount += node.instance.components.Store.Stats().Elections
 		}
-		require.LessOrEqual(c, int(electionCount), 6*c.config.ShardCount, "elections")
+		require.LessOrEqual(c, int(electionCount), 6*c.config.ShardCount, "slow syncs caused too many elections")
 	})
 }

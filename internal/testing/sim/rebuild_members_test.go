@@ -25,7 +25,7 @@ func TestRebuildDoesNotCountAMemberThatWasRemoved(t *testing.T) {
 		added := f.findSpare(f.acknowledging)
 		f.replaceReplica("right", added, f.acknowledging)
 		c.WaitUntil("the removed replica is destroyed", func() bool { return f.findDescriptor(f.acknowledging, "right") == nil })
-		require.NotEmpty(c, listRebuilt(f.killAndRebuild(f.leader, added), f.original.Span()))
+		require.NotEmpty(c, listRebuilt(f.killAndRebuild(f.leader, added), f.original.Span()), "a removed member counted toward the majority")
 	})
 }
 
@@ -44,7 +44,7 @@ func TestRebuildKeepsAWriteThatFollowsALoggedChangeOfMembers(t *testing.T) {
 		c.Sleep(20 * time.Millisecond)
 		f.findSpare(f.lagging).DropsSnapshot = func(descriptor *wire.Descriptor) bool { return descriptor.ID() == f.original.ID() }
 		put := f.client.MustPut(f.tenant, "right")
-		require.GreaterOrEqual(c, listRebuilt(f.killAndRebuild(f.leader, f.lagging), f.original.Span())[0].Survivor.Stamp, uint64(put.Timestamp))
+		require.GreaterOrEqual(c, listRebuilt(f.killAndRebuild(f.leader, f.lagging), f.original.Span())[0].Survivor.Stamp, uint64(put.Timestamp), "the rebuild lost a write after a change of members")
 	})
 }
 
@@ -84,7 +84,7 @@ func TestRepeatedRebuildReplacesAnOnlyVoterThatHasRebooted(t *testing.T) {
 		second.Shards = slices.DeleteFunc(second.Shards, func(shard *wire.RebuiltShard) bool {
 			return slices.Contains(listRebuiltIDs(first), shard.Shard.ShardId)
 		})
-		require.NotEmpty(c, listRebuilt(second, f.original.Span()))
+		require.NotEmpty(c, listRebuilt(second, f.original.Span()), "the rebooted voter was not replaced")
 		require.True(c, f.client.Get(f.tenant, "right", Read{}).IsServed())
 	})
 }
@@ -118,7 +118,7 @@ func TestRebuildWaitsForALoggedChangeThatEndsAMajority(t *testing.T) {
 		c.HealNetwork()
 		c.GetLink(f.leader, f.lagging).BulkDelay = 15 * time.Second
 		c.Sleep(3 * time.Second)
-		require.NotEmpty(c, listRebuilt(f.killAndRebuild(f.acknowledging, added), f.original.Span()))
+		require.NotEmpty(c, listRebuilt(f.killAndRebuild(f.acknowledging, added), f.original.Span()), "the rebuild ignored a logged promotion")
 	})
 }
 

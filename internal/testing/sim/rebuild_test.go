@@ -48,7 +48,7 @@ func TestRebuildKeepsAWriteThatTheSurvivorHasOnlyLogged(t *testing.T) {
 		f := newSplitFixture(c)
 		put := f.client.MustPut(f.tenant, "right")
 		shard := listRebuilt(f.killAndRebuild(f.leader, f.lagging), f.original.Span())[0]
-		require.GreaterOrEqual(c, shard.Survivor.Stamp, uint64(put.Timestamp))
+		require.GreaterOrEqual(c, shard.Survivor.Stamp, uint64(put.Timestamp), "the rebuild lost a logged write")
 		require.Equal(c, []string{"a"}, shard.TenantNames)
 		require.True(c, f.client.Get(f.tenant, "right", Read{}).IsServed())
 		f.client.MustPut(f.tenant, "right")
@@ -65,7 +65,7 @@ func TestRebuiltShardRefusesReadsThatAMissedWriteWouldChange(t *testing.T) {
 		require.True(c, f.client.CreateSnapshot(f.tenant, time.Minute, hlc.Timestamp(missed.Timestamp)).IsServed())
 		result := f.killAndRebuild(f.leader, f.acknowledging)
 		require.Less(c, listRebuilt(result, f.original.Span())[0].Survivor.Stamp, missed.Timestamp)
-		require.Equal(c, wire.Code_CODE_BELOW_WATERMARK, f.sendUnrecorded(wire.Operation_OPERATION_GET, "missed", missed.Timestamp, 0).Code)
+		require.Equal(c, wire.Code_CODE_BELOW_WATERMARK, f.sendUnrecorded(wire.Operation_OPERATION_GET, "missed", missed.Timestamp, 0).Code, "the rebuilt shard answered below a missed write")
 		require.Equal(c, wire.Code_CODE_BELOW_WATERMARK, f.sendUnrecorded(wire.Operation_OPERATION_SCAN, "missed", result.Floor, missed.Timestamp).Code)
 		c.Sleep(time.Minute)
 	})
@@ -77,7 +77,7 @@ func TestRebuiltShardHasTheFenceThatItsSurvivorMissed(t *testing.T) {
 		require.True(c, f.client.DeleteTenant(f.tenant).IsServed())
 		c.Sleep(5 * time.Second)
 		f.killAndRebuild(f.leader, f.acknowledging)
-		require.Equal(c, wire.Code_CODE_TENANT_NOT_FOUND, f.sendUnrecorded(wire.Operation_OPERATION_PUT, "right", 0, 0).Code)
+		require.Equal(c, wire.Code_CODE_TENANT_NOT_FOUND, f.sendUnrecorded(wire.Operation_OPERATION_PUT, "right", 0, 0).Code, "the rebuilt shard lacks the fence")
 	})
 }
 

@@ -42,7 +42,7 @@ func TestRebuildUsesTheKeysOfAMissedSplit(t *testing.T) {
 				f.lagging.CutPower(1)
 				f.lagging.Start()
 				f.killAndRebuild(f.leader, f.acknowledging)
-				require.NotZero(c, f.client.Get(f.tenant, "right", Read{}).Version)
+				require.NotZero(c, f.client.Get(f.tenant, "right", Read{}).Version, "the keys of the missed split are lost")
 				require.Zero(c, f.countRemainders())
 			})
 		})

@@ -25,7 +25,7 @@ func TestLeavingNodeReceivesNoReplica(t *testing.T) {
 		}
 		require.NoError(c, f.client.ChangeReplicas(f.original, leaving.id, f.lagging.id))
 		for deadline := c.now + 2*time.Second; c.now < deadline; c.Sleep(time.Millisecond) {
-			require.Empty(c, leaving.ListReplicas())
+			require.Empty(c, leaving.ListReplicas(), "a leaving node received a replica")
 		}
 		leaving.WipeDisk()
 	})

@@ -73,7 +73,7 @@ func TestMissingRecordIsRefusedUnlessMarkersAreRemoved(t *testing.T) {
 		lines := slices.Collect(strings.Lines(export + string(encoder.encodeLast(true))))
 		edited := strings.Join(slices.Delete(lines, 1, 2), "")
 		_, err := decodeAll(strings.NewReader(edited))
-		require.ErrorContains(t, err, fmt.Sprintf("has %d records, but was written with %d", recordCount-1, recordCount))
+		require.ErrorContains(t, err, fmt.Sprintf("has %d records, but was written with %d", recordCount-1, recordCount), "an export with a missing record was accepted")
 		require.ErrorContains(t, err, "jq -c .")
 		records, err := decodeAll(strings.NewReader(strings.ReplaceAll(edited, "\t", "")))
 		require.NoError(t, err)
@@ -115,7 +115,7 @@ func TestMarkersSpanInputBuffers(t *testing.T) {
 	for valueBytes := jsonlines.BufferBytes - 64; valueBytes < jsonlines.BufferBytes; valueBytes++ {
 		item := client.Item{Key: []byte("a"), Value: bytes.Repeat([]byte("v"), valueBytes), Timestamp: 1 << 60}
 		_, err := decodeAll(bytes.NewReader(appendRecord(nil, item, startMarker)))
-		require.ErrorContains(t, err, "its last record is missing", valueBytes)
+		require.ErrorContains(t, err, "its last record is missing", "a truncated export was accepted: %d bytes", valueBytes)
 	}
 }
 

@@ -3,6 +3,7 @@
 //
 //	func TestMain(m *testing.M) { clustertest.Main(m) }
 //
+// With -short, a test skips when it asks for the binary or for ports, unless its package calls MainIncludingShort.
 // Run with GOFLAGS=-race to build the nodes with the race detector too.
 package clustertest
 
@@ -28,11 +29,17 @@ import (
 
 const commandPackage = "github.com/driftproof/driftproof/cmd/driftproof"
 
+// BinaryVariable is the environment variable with the path of a binary that tests use instead of building one.
+const BinaryVariable = "DRIFTPROOF_TEST_BINARY"
+
 // crashPattern matches what the Go runtime prints when a process crashes or has a data race.
 var crashPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE)(?:.*\n){0,40}`)
 
-// buildDirectory is set by Main.
-var buildDirectory string
+// Main and MainIncludingShort set these.
+var (
+	buildDirectory  string
+	runsInShortMode bool
+)
 
 // Main runs the package's tests and then removes the binary.
 func Main(m *testing.M) {
@@ -44,9 +51,26 @@ func Main(m *testing.M) {
 	m.Run()
 }
 
+// MainIncludingShort is Main for a package whose clusters are so few and quick that they also start with -short.
+func MainIncludingShort(m *testing.M) {
+	runsInShortMode = true
+	Main(m)
+}
+
+// SkipIfShort skips a test with real nodes if -short is set.
+func SkipIfShort(t testing.TB) {
+	t.Helper()
+	if testing.Short() && !runsInShortMode {
+		t.Skip("-short omits tests with real nodes")
+	}
+}
+
 var buildOnce = sync.OnceValues(func() (string, error) {
 	if buildDirectory == "" {
 		return "", errors.New("TestMain must call clustertest.Main")
+	}
+	if binary := os.Getenv(BinaryVariable); binary != "" {
+		return binary, nil
 	}
 	// go test reuses a cached result unless a file that the test itself examined has changed.
 	const sourceTemplate = `{{if and .Module .Module.Main}}{{range .GoFiles}}{{$.Dir}}/{{.}}{{"\n"}}{{end}}{{end}}`
@@ -70,6 +94,7 @@ func GetBinary() (string, error) { return buildOnce() }
 // BuildBinary returns the path of the driftproof binary, which is built once per test process.
 func BuildBinary(t testing.TB) string {
 	t.Helper()
+	SkipIfShort(t)
 	binary, err := buildOnce()
 	require.NoError(t, err)
 	return binary
@@ -78,6 +103,7 @@ func BuildBinary(t testing.TB) string {
 // ReservePorts returns a base port for up to localcluster.MaxReservedNodes nodes, held until the test ends.
 func ReservePorts(t testing.TB) int {
 	t.Helper()
+	SkipIfShort(t)
 	basePort, reservation, err := localcluster.ReservePorts(t.Context())
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = reservation.Close() })
