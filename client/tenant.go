@@ -14,6 +14,9 @@ type TenantInfo struct {
 	CreatedAt Timestamp
 	// IsDeleting is set if a deletion had begun, and not committed, when the catalog was read.
 	IsDeleting bool
+	// HasRecentPredecessor is set if an earlier tenant of this name was deleted within the retention period. A write whose
+	// [IdempotencyKey] was first used before this handle was made may then belong to that tenant. It is never set for a tenant's token.
+	HasRecentPredecessor bool
 }
 
 // Tenant is a handle on one tenant ID. It never reaches another tenant of the same name: once its own

@@ -78,7 +78,11 @@ func (f *dataFlags) openTenant(ctx context.Context, command *cobra.Command, clus
 	if id := kvclient.PeekPageTokenTenant(pageToken); id != 0 {
 		return cluster.OpenTenantID(f.tenant.name, id)
 	}
-	return f.tenant.openTenant(ctx, cluster, getAtFlag(command))
+	tenant, err := f.tenant.openTenant(ctx, cluster, getAtFlag(command))
+	if err == nil && flags.Changed("idempotency-key") {
+		err = kvclient.TenantInfo(tenant.Info()).CheckIdempotencyKeyByName("--tenant-id")
+	}
+	return tenant, err
 }
 
 // readFlags are the flags of get, scan and history.

@@ -91,6 +91,13 @@ func (t *Tenant) WriteBatch(ctx context.Context, writes []Write) ([]WriteResult,
 			return nil, err
 		}
 	}
+	// One catalog read decides for all writes.
+	if t.pinnedID == 0 && t.findKnown().HasRecentPredecessor && slices.ContainsFunc(writes, func(write Write) bool { return write.IdempotencyKey != "" }) {
+		current, _, err := t.resolveName(ctx, 0, t.session.Timestamp())
+		if err := cmp.Or(err, current.CheckIdempotencyKeyByName(tenantIDParameter)); err != nil {
+			return nil, err
+		}
+	}
 	results := make([]WriteResult, len(writes))
 	chains := groupByKey(writes)
 	valueBytes := 0

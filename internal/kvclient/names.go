@@ -33,7 +33,9 @@ func (c *nameCache) find(name string) TenantInfo {
 func (c *nameCache) insert(info TenantInfo) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if info.CreatedAt <= c.tenants[info.Name].CreatedAt {
+	// An entry of the same tenant is replaced only to clear HasRecentPredecessor, which is never set again.
+	cached := c.tenants[info.Name]
+	if info.CreatedAt < cached.CreatedAt || (info.CreatedAt == cached.CreatedAt && (info.HasRecentPredecessor || !cached.HasRecentPredecessor)) {
 		return
 	}
 	if c.tenants == nil || len(c.tenants) >= maxCachedNames {

@@ -17,6 +17,18 @@ type TenantInfo struct {
 	CreatedAt hlc.Timestamp
 	// IsDeleting is set if a deletion had begun, and not committed, when the catalog was read.
 	IsDeleting bool
+	// HasRecentPredecessor is set if the safe point had not passed the deletion of an earlier tenant of this name when the catalog was read.
+	HasRecentPredecessor bool
+}
+
+// CheckIdempotencyKeyByName refuses a write that has an idempotency key and no tenant ID, if a predecessor may have applied its first attempt (N3).
+// idParameter is the caller's name for the tenant ID.
+func (i TenantInfo) CheckIdempotencyKeyByName(idParameter string) error {
+	if !i.HasRecentPredecessor {
+		return nil
+	}
+	return wire.InvalidArgumentf("tenant %q was re-created within the retention period, so a write with an idempotency key needs %s: "+
+		"pass %d for a new write, or the deleted tenant's ID to repeat a write to that tenant", i.Name, idParameter, i.ID)
 }
 
 func decodeTenant(tenant *wire.Tenant) TenantInfo {
@@ -25,6 +37,8 @@ func decodeTenant(tenant *wire.Tenant) TenantInfo {
 		Name:       tenant.GetName(),
 		CreatedAt:  hlc.Timestamp(tenant.GetCreatedAt()),
 		IsDeleting: tenant.GetDeleting(),
+
+		HasRecentPredecessor: tenant.GetPredecessorDeletedAt() != 0,
 	}
 }
 

@@ -9,6 +9,9 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
+// tenantIDParameter is the name of the tenant ID in HTTP and gRPC.
+const tenantIDParameter = "tenant_id"
+
 // Write is a put, or a delete if IsDelete is set.
 type Write struct {
 	Key, Value []byte
@@ -89,6 +92,9 @@ func (t *Tenant) sendWrite(ctx context.Context, fillRequest func(*wire.Request))
 		request := newRequest(known)
 		// An earlier call's result in a fenced tenant says nothing about the tenant that has the name now.
 		checksFenceFirst = t.pinnedID == 0 && request.RequestId != nil
+		if checksFenceFirst && known.HasRecentPredecessor {
+			return nil // The catalog decides, because the safe point may have passed the predecessor's deletion.
+		}
 		request.ChecksFenceFirst = checksFenceFirst
 		return db.sendRequest(ctx, request)
 	})
@@ -113,7 +119,11 @@ func (t *Tenant) sendWrite(ctx context.Context, fillRequest func(*wire.Request))
 			return wire.Refusef(wire.Code_CODE_TENANT_NOT_FOUND, "tenant %q with ID %d is being deleted", t.name, info.ID)
 		}
 		info = current
-		if response := db.sendRequest(ctx, newRequest(info)); !isFenced(response) || t.pinnedID != 0 {
+		request := newRequest(info)
+		if err := info.CheckIdempotencyKeyByName(tenantIDParameter); err != nil && t.pinnedID == 0 && request.RequestId != nil {
+			return wire.ErrorResponse(err)
+		}
+		if response := db.sendRequest(ctx, request); !isFenced(response) || t.pinnedID != 0 {
 			return response
 		}
 	}

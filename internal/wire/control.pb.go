@@ -853,8 +853,11 @@ type Tenant struct {
 	Deleting bool `protobuf:"varint,4,opt,name=deleting,proto3" json:"deleting,omitempty"`
 	// Only in the result of a TenantReservationRequest: its rate_limit was committed together with the name.
 	HasRestoredLimit bool `protobuf:"varint,5,opt,name=has_restored_limit,json=hasRestoredLimit,proto3" json:"has_restored_limit,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The deleted_at of the previous tenant with this name. It is 0 if there is none, or if the safe point has passed it.
+	// Stored from cluster version 4 on. A tenant's token never gets it.
+	PredecessorDeletedAt uint64 `protobuf:"fixed64,6,opt,name=predecessor_deleted_at,json=predecessorDeletedAt,proto3" json:"predecessor_deleted_at,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Tenant) Reset() {
@@ -920,6 +923,13 @@ func (x *Tenant) GetHasRestoredLimit() bool {
 		return x.HasRestoredLimit
 	}
 	return false
+}
+
+func (x *Tenant) GetPredecessorDeletedAt() uint64 {
+	if x != nil {
+		return x.PredecessorDeletedAt
+	}
+	return 0
 }
 
 type CreateTenantRequest struct {
@@ -3842,14 +3852,15 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\freport_batch\x18\x0e \x01(\v2+.driftproof.internal.v1.ReportBatchResponseR\vreportBatch\x12\x1f\n" +
 	"\vtenant_rate\x187 \x01(\x01R\n" +
 	"tenantRate\x12<\n" +
-	"\bsettings\x182 \x01(\v2 .driftproof.internal.v1.SettingsR\bsettings\"\x95\x01\n" +
+	"\bsettings\x182 \x01(\v2 .driftproof.internal.v1.SettingsR\bsettings\"\xcb\x01\n" +
 	"\x06Tenant\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"created_at\x18\x03 \x01(\x06R\tcreatedAt\x12\x1a\n" +
 	"\bdeleting\x18\x04 \x01(\bR\bdeleting\x12,\n" +
-	"\x12has_restored_limit\x18\x05 \x01(\bR\x10hasRestoredLimit\"s\n" +
+	"\x12has_restored_limit\x18\x05 \x01(\bR\x10hasRestoredLimit\x124\n" +
+	"\x16predecessor_deleted_at\x18\x06 \x01(\x06R\x14predecessorDeletedAt\"s\n" +
 	"\x13CreateTenantRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fgroup_delimiter\x18\x02 \x01(\tR\x0egroupDelimiter\x12\x1f\n" +

@@ -383,6 +383,7 @@ func (m *Tenant) CloneVT() *Tenant {
 	r.CreatedAt = m.CreatedAt
 	r.Deleting = m.Deleting
 	r.HasRestoredLimit = m.HasRestoredLimit
+	r.PredecessorDeletedAt = m.PredecessorDeletedAt
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2235,6 +2236,12 @@ func (m *Tenant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PredecessorDeletedAt != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.PredecessorDeletedAt))
+		i--
+		dAtA[i] = 0x31
 	}
 	if m.HasRestoredLimit {
 		i--
@@ -5454,6 +5461,9 @@ func (m *Tenant) SizeVT() (n int) {
 	if m.HasRestoredLimit {
 		n += 2
 	}
+	if m.PredecessorDeletedAt != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8583,6 +8593,16 @@ func (m *Tenant) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasRestoredLimit = bool(v != 0)
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PredecessorDeletedAt", wireType)
+			}
+			m.PredecessorDeletedAt = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PredecessorDeletedAt = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17212,6 +17232,16 @@ func (m *Tenant) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasRestoredLimit = bool(v != 0)
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PredecessorDeletedAt", wireType)
+			}
+			m.PredecessorDeletedAt = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PredecessorDeletedAt = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

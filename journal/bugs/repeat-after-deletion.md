@@ -19,6 +19,8 @@ A request flag for "return the record only" was rejected: a node of the previous
 
 ## Without `tenant_id`, no fix is possible
 
+This conclusion was wrong: the ambiguous request [is now refused](../decisions/idempotency-keys-by-name.md).
+
 The key's scope is then the tenant that has the name now. Take a put by name with idempotency key K, the tenant's deletion, its re-creation, and the same put again. Two callers send exactly these bytes:
 
 - A retries a put whose response it lost. It expects that the new tenant stays empty: `TestRepeatByNameDoesNotWriteToARecreatedTenant`, which is expected to fail.

@@ -34,7 +34,7 @@ A *marked* test is [expected to fail](../../docs/testing.md#known-issues). "Not 
 | | It accepts one with a line missing and another added | [Fixed](../bugs/import-of-replaced-line.md) | `TestReplacedRecordIsRefused` |
 | | It accepts a cut file without markers | [Impossible](../bugs/import-of-replaced-line.md) | Its bytes are those of a complete, shorter file |
 | 8 | A repeat with another condition reports success | [Fixed](../bugs/repeat-with-another-condition.md) | `TestRepeatSucceedsOnlyIfItsConditionHeld` |
-| | A repeat by name writes to a re-created tenant | [Open](../bugs/repeat-after-deletion.md) | No fix is possible: without `tenant_id`, it has the bytes of the new tenant's first write. With it, the repeat is fixed. Marked: `TestRepeatByNameDoesNotWriteToARecreatedTenant` |
+| | A repeat by name writes to a re-created tenant | [Fixed](../decisions/idempotency-keys-by-name.md) | `TestRecreatedTenants`, `TestRepeatedWriteByNameIsRefusedUntilItsIdempotencyKeyExpires` |
 | | gRPC stores an unset value as empty | [Fixed](../bugs/grpc-unset-value.md) | `TestGRPC`, case `bad_input` |
 | 9 | A current read is stale if the monotonic clock freezes | [Fixed](../bugs/stale-read-after-frozen-clock.md) | `TestLeaderWithAFrozenClockServesNoStaleReadByDefault`. A caller can still ask for `consistency=lease` |
 | | A multi-get shows a write, and omits an earlier one of an unrelated session | [Fixed](../decisions/strict-multi-get.md) | It checks its keys after reading them. `TestMultiGetKeepsTheRealTimeOrderOfUnrelatedWrites` |

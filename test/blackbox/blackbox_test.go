@@ -265,15 +265,16 @@ func readFinalData(t *testing.T, c *client) {
 	defer cancel()
 	for _, name := range append(slices.Clone(allTenants), insertTenant, queueTenant, limitedTenant, coldTenant, groupTenant, largeTenant) {
 		// A deletion that was in progress when the clients stopped may finish at any time.
+		var tenant *operation
 		waitUntil(t, "a complete scan of "+name, func() error {
 			c.send(operation{Kind: kindCreateTenant, Tenant: name}, time.Second)
 			scan := operation{Kind: kindScan, Tenant: name, Limit: 10_000, IsFinal: true}
-			if c.send(operation{Kind: kindGetTenant, Tenant: name}, time.Second).Code != codeOK || !c.sendPages(scan, 1000, 5*time.Second) {
+			if tenant = c.send(operation{Kind: kindGetTenant, Tenant: name}, time.Second); tenant.Code != codeOK || !c.sendPages(scan, 1000, 5*time.Second) {
 				return errors.New("the tenant or a page is unavailable")
 			}
 			return nil
 		})
-		put := operation{Kind: kindPut, Tenant: name, Key: "final", Value: c.makeValue()}
+		put := operation{Kind: kindPut, Tenant: name, TenantID: tenant.ID, Key: "final", Value: c.makeValue()}
 		put.IdempotencyKey = put.Value
 		require.NotNil(t, c.sendUntil(ctx, put, codeOK, "tenant_not_found"), "tenant %s accepts no write after the faults", name)
 	}

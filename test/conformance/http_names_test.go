@@ -9,10 +9,17 @@ import (
 
 func testHTTPRepeatAfterRecreation(t *testing.T, api *httpClient) {
 	// Each round leaves its tenant in every node's name cache, with a result for the idempotency key.
-	for range 2 {
+	for round := range 2 {
 		path, id := api.createTenant(t, "repeated")
+		query := ""
+		if round > 0 {
+			for range api.cluster.Nodes {
+				api.send(t, "PUT", path+"/keys/k", "v", "Idempotency-Key", "once").requireError(t, 400, "invalid_argument", "needs tenant_id")
+			}
+			query = "?tenant_id=" + id
+		}
 		for range api.cluster.Nodes {
-			written := api.send(t, "PUT", path+"/keys/k", "v", "Idempotency-Key", "once").requireWrite(t)
+			written := api.send(t, "PUT", path+"/keys/k"+query, "v", "Idempotency-Key", "once").requireWrite(t)
 			require.Equal(t, fmt.Sprintf(`"%d"`, written), api.send(t, "GET", path+"/keys/k", "").header.Get("ETag"))
 		}
 		api.send(t, "DELETE", path+"?id="+id, "").requireJSON(t, 200)

@@ -16,6 +16,7 @@ func TestRecreatedTenants(t *testing.T) {
 	f := startAtomicFixture(t)
 	t.Run("snapshot", f.testSnapshotAcrossRecreation)
 	t.Run("repeat", f.testRepeatAfterDeletion)
+	t.Run("repeat by name", f.testRepeatByName)
 	t.Run("page token", f.testCLIPageTokenAfterDeletion)
 }
 
@@ -100,6 +101,37 @@ func (f atomicFixture) testRepeatAfterDeletion(t *testing.T) {
 	for _, emptyPath := range []string{path, otherPath, laterPath} {
 		require.Empty(t, f.http.readPages(t, emptyPath+"/keys?limit=10"))
 	}
+}
+
+func (f atomicFixture) testRepeatByName(t *testing.T) {
+	const path, creation = "/v1/tenants/reused", `{"name": "reused", "group_delimiter": "/", "group_depth": 1}`
+	const batch = `{"writes": [{"key": "Zy9h", "delete": true, "idempotency_key": "batch"}]}`
+	firstID := f.http.send(t, "POST", "/v1/tenants", creation).requireJSON(t, 201)["id"].(string)
+	for range f.http.cluster.Nodes {
+		f.http.send(t, "DELETE", path+"/keys/g/a", "", "Idempotency-Key", "i").requireWrite(t)
+	}
+	f.readText(t, "delete g/a --tenant reused --idempotency-key i")
+	f.http.send(t, "DELETE", path+"?id="+firstID, "").requireJSON(t, 200)
+	secondID := f.http.send(t, "POST", "/v1/tenants", creation).requireJSON(t, 201)["id"].(string)
+	f.readText(t, "put g/a acknowledged --tenant reused")
+
+	message := "needs tenant_id: pass " + secondID + " for a new write"
+	for range f.http.cluster.Nodes {
+		f.http.send(t, "DELETE", path+"/keys/g/a", "", "Idempotency-Key", "i").requireError(t, 400, "invalid_argument", message)
+	}
+	f.http.send(t, "POST", path+"/write-batch", batch).requireError(t, 400, "invalid_argument", message)
+	f.http.send(t, "POST", path+"/write-atomic", encodeItems(t, object{"key": []byte("g/a"), "delete": true}), "Idempotency-Key", "i").
+		requireError(t, 400, "invalid_argument", message)
+	_, err := f.grpc.Delete(t.Context(), &pb.DeleteRequest{Tenant: "reused", Key: []byte("g/a"), IdempotencyKey: "i"})
+	requireStatus(t, err, codes.InvalidArgument, "invalid_argument")
+	for _, line := range []string{"delete g/a", "write-atomic -"} {
+		result := f.run(t, `{"key": "g/a", "delete": true}`, line+" --tenant reused --idempotency-key i")
+		require.Contains(t, result.stderr, "needs --tenant-id: pass "+secondID)
+	}
+	require.Contains(t, f.run(t, "", "get g/a --tenant reused").requireSuccess(t), "acknowledged")
+
+	f.http.send(t, "PUT", path+"/keys/b", "no idempotency key").requireWrite(t)
+	f.http.send(t, "PUT", path+"/keys/b?tenant_id="+secondID, "v", "Idempotency-Key", "i").requireWrite(t)
 }
 
 func (f atomicFixture) testCLIPageTokenAfterDeletion(t *testing.T) {

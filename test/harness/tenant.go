@@ -86,6 +86,9 @@ func (n Tenant) PutKeys(t *testing.T, node *localcluster.Node, prefix string, ke
 		_, _ = rand.Read(value)
 		keys[index] = fmt.Sprintf("%s%06d", prefix, index)
 		puts[index] = n.MakePut(keys[index], string(value))
+		if n.ID != "" { // A re-created tenant refuses an idempotency key without its ID.
+			puts[index] = puts[index].AddParameter("tenant_id", n.ID)
+		}
 	}
 	written := make(map[string]Version, keyCount)
 	for index, result := range SendAll(t, node, puts) {

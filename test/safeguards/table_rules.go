@@ -181,8 +181,12 @@ var ruleSafeguards = []safeguard{
 		edits: []edit{replace("fence != nil && fence.Timestamp <= uint64(read.Timestamp)", "false")},
 	},
 	{
-		name: "N3-fence-before-duplicate", guard: inSimulation("TestRepeatedWriteByNameReachesTheSuccessor"), expected: `durability violated: a put by name`,
+		name: "N3-fence-before-duplicate", guard: inSimulation("TestRepeatedWriteByNameIsRefusedUntilItsIdempotencyKeyExpires"), expected: `with the predecessor in the name cache`,
 		edits: []edit{replace("fence != nil && request.ChecksFenceFirst", "false")},
+	},
+	{
+		name: "N3-recent-predecessor", guard: inSimulation("TestRepeatedWriteByNameIsRefusedUntilItsIdempotencyKeyExpires"), expected: `Not equal`,
+		edits: []edit{replace("tenant.GetPredecessorDeletedAt() != 0", "false")},
 	},
 	{
 		name: "N3-fence-before-watermark", guard: inSimulation("TestReadByNameIgnoresThePredecessorsWatermark"), expected: `cleanup violated.*snapshot`,

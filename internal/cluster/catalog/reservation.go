@@ -75,6 +75,7 @@ func (t *transaction) changeReservation(origin Origin, request *wire.TenantReser
 		return nil, describeExistingTenant(tenant.Name)
 	default:
 		t.delete(key)
+		tenant.PredecessorDeletedAt = t.findPredecessorDeletion(tenant.Name)
 		t.putTenant(tenant)
 		if request.RateLimit != 0 && t.root.ClusterVersion.GetState().Active >= clusterversion.Fenced {
 			// A refused limit must not discard the restored data. The caller gets the cause when it sets the limit itself.

@@ -36,6 +36,7 @@ func (c *Catalog) CreateGroupedTenant(ctx context.Context, origin Origin, name, 
 		if t.isNameFree(name) {
 			t.root.LastTenantId++
 			result.Tenant = &wire.Tenant{Id: uint64(keyspace.MakeTenantID(t.root.LastTenantId, rule)), Name: name}
+			result.Tenant.PredecessorDeletedAt = t.findPredecessorDeletion(name)
 			t.putTenant(result.Tenant)
 		}
 		t.putResult(resultKey, result)
@@ -83,7 +84,10 @@ func (c *Catalog) ResolveTenant(ctx context.Context, name string, at, after hlc.
 		return nil, readAt, c.checkAfterRestore(ctx, at)
 	}
 	tenant, err := decodeTenant(item)
-	return tenant, readAt, err
+	if err != nil {
+		return nil, 0, err
+	}
+	return tenant, readAt, c.clearExpiredPredecessors(ctx, readAt, tenant)
 }
 
 // ReadTenantName returns the name of tenant id, or "" if it does not exist at timestamp at. With at 0 it is a current read.
@@ -136,7 +140,7 @@ func (c *Catalog) ListTenants(ctx context.Context, startName string, at, after h
 			return TenantPage{}, err
 		}
 	}
-	return page, nil
+	return page, c.clearExpiredPredecessors(ctx, page.Timestamp, page.Tenants...)
 }
 
 func decodeTenant(item *wire.Item) (*wire.Tenant, error) {

@@ -20,6 +20,9 @@ func (s *session) handleRequest(ctx context.Context, request *wire.ControlReques
 	switch operation := request.Operation.(type) {
 	case *wire.ControlRequest_ResolveTenant:
 		tenant, readAt, err := s.catalog.ResolveTenant(ctx, operation.ResolveTenant.Name, hlc.Timestamp(operation.ResolveTenant.At), after)
+		if tenant != nil && request.IsTenantToken {
+			tenant.PredecessorDeletedAt = 0
+		}
 		return &wire.ControlResponse{Tenant: tenant, Timestamp: uint64(readAt)}, err
 	case *wire.ControlRequest_ListTenants:
 		page, err := s.catalog.ListTenants(ctx, operation.ListTenants.StartName, hlc.Timestamp(operation.ListTenants.At), after)

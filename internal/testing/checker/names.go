@@ -17,6 +17,8 @@ func checkCallsByName(tenants []*tenant, found *results) {
 		t.records = slices.DeleteFunc(t.records, func(r *history.Record) bool {
 			switch {
 			case !r.IsByName:
+			case r.Kind.IsWrite() && r.IdempotencyID != 0 && r.Outcome() == wire.Code_CODE_INVALID_ARGUMENT && cmp.Or(t.successor, t.predecessor) != nil:
+				return true // A re-created name refuses it before any shard. A read of its value would have no matching write.
 			case r.Kind.IsWrite():
 				t.checkWriteByName(r, found)
 			case !r.IsServed():

@@ -10,7 +10,7 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-func TestRepeatedWriteByNameReachesTheSuccessor(t *testing.T) {
+func TestRepeatedWriteByNameIsRefusedUntilItsIdempotencyKeyExpires(t *testing.T) {
 	for name, condition := range map[string]wire.Condition{"applied": wire.Condition_CONDITION_NONE, "condition failed": wire.Condition_CONDITION_ABSENT} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, Config{Retention: 10 * time.Second}, func(c *Cluster) {
@@ -20,8 +20,13 @@ func TestRepeatedWriteByNameReachesTheSuccessor(t *testing.T) {
 				require.True(c, administrator.DeleteTenant(predecessor).IsServed())
 				successor := administrator.MustCreateTenant(predecessor.Name)
 				require.Equal(c, first.Timestamp, stale.Write(predecessor, "key", write).Timestamp, "a repeat by ID returns the first result")
+				require.Equal(c, wire.Code_CODE_INVALID_ARGUMENT, stale.Write(byName, "key", write).Code, "with the predecessor in the name cache")
+				c.Sleep(8 * time.Second)
+				require.Equal(c, wire.Code_CODE_INVALID_ARGUMENT, stale.Write(byName, "key", write).Code, "with the successor in the name cache")
+				require.Equal(c, wire.Code_CODE_KEY_NOT_FOUND, administrator.Get(successor, "key", Read{}).Code)
+				c.Sleep(10 * time.Second)
 				repeat := stale.Write(byName, "key", write)
-				require.True(c, repeat.IsServed())
+				require.True(c, repeat.IsServed(), "the idempotency key has expired")
 				require.Equal(c, repeat.Timestamp, administrator.Get(successor, "key", Read{}).Version)
 			})
 		})

@@ -146,6 +146,8 @@ func (c *Cluster) executeAt(shard *Shard, request *wire.Request, timestamp uint6
 		return c.get(string(request.Key), timestamp)
 	case wire.Operation_OPERATION_SCAN:
 		return c.scan(string(request.Key), string(request.EndKey), timestamp)
+	case wire.Operation_OPERATION_HISTORY:
+		return c.listVersions(string(request.Key), timestamp)
 	case wire.Operation_OPERATION_TRANSACTION:
 		return c.commit(request, timestamp)
 	case wire.Operation_OPERATION_FENCE:

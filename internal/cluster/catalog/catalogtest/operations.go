@@ -34,6 +34,17 @@ func (c *Cluster) get(key string, at uint64) *wire.Response {
 	return &wire.Response{Timestamp: at, Value: item.Value, VersionTimestamp: item.Timestamp}
 }
 
+// listVersions returns a whole history in one page.
+func (c *Cluster) listVersions(key string, at uint64) *wire.Response {
+	response := &wire.Response{Timestamp: at}
+	for _, item := range slices.Backward(c.versions[key]) {
+		if item.Timestamp <= at {
+			response.Items = append(response.Items, item)
+		}
+	}
+	return response
+}
+
 func (c *Cluster) scan(start, end string, at uint64) *wire.Response {
 	var keys []string
 	for key := range c.versions {
