@@ -1,8 +1,6 @@
 package main
 
 import (
-	"strings"
-
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 )
@@ -21,7 +19,7 @@ func addCompletions(command *cobra.Command) {
 	command.Flags().VisitAll(func(flag *pflag.Flag) {
 		if choices := flagChoices[flag.Name]; choices != nil {
 			cobra.CheckErr(command.RegisterFlagCompletionFunc(flag.Name, cobra.FixedCompletions(choices, cobra.ShellCompDirectiveNoFileComp)))
-		} else if strings.HasSuffix(flag.Name, "dir") {
+		} else if isDirectoryFlag(flag) {
 			cobra.CheckErr(command.MarkFlagDirname(flag.Name))
 		}
 	})

@@ -35,6 +35,9 @@ func (f *credentialFlags) loadCredentials() (clientauth.Credentials, error) {
 	if cmp.Or(source.Token, source.TokenFile, source.CertDirectory) == "" {
 		source.Token, source.TokenFile, source.CertDirectory = os.Getenv(tokenVariable), os.Getenv(tokenFileVariable), os.Getenv(certDirectoryVariable)
 	}
+	if err := validateDirectory("$"+certDirectoryVariable, source.CertDirectory); err != nil {
+		return clientauth.Credentials{}, err
+	}
 	return source.Load()
 }
 

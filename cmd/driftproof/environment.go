@@ -23,5 +23,5 @@ func applyNodeVariables(command *cobra.Command, _ []string) (err error) {
 			}
 		}
 	})
-	return err
+	return errors.Join(err, validateDirectories(command, nil))
 }

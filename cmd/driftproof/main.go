@@ -2,6 +2,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -18,7 +19,9 @@ func main() {
 	// The first signal starts a graceful shutdown. A second one has its default effect.
 	context.AfterFunc(ctx, stop)
 	root := newRootCommand()
-	root.PersistentPreRunE = func(command *cobra.Command, _ []string) error { return validateFlags(command, os.Args[1:]) }
+	root.PersistentPreRunE = func(command *cobra.Command, arguments []string) error {
+		return cmp.Or(validateFlags(command, os.Args[1:]), validateDirectories(command, arguments))
+	}
 	if command, err := root.ExecuteContextC(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, "driftproof:", clientauth.RedactSecrets(formatError(command, err)))
 		os.Exit(1)
