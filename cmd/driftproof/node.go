@@ -71,6 +71,8 @@ func newNodeCommand() *cobra.Command {
 		"how long a stopping node serves while /readyz fails, if anything polls that")
 	flags.BoolVar(&config.FaultInjection, "fault-injection", false, "enable PUT /debug/faults; only for tests")
 	flags.StringVar(&config.CertDirectory, "cert-dir", "", "directory from 'cert create-node'; makes every connection need TLS and credentials")
+	flags.DurationVar(&config.MaxTokenTableAge, "max-token-table-age", node.DefaultMaxTokenTableAge,
+		"how long the node accepts tokens without the catalog, which bounds the delay of a revocation")
 	flags.BoolVar(&config.Insecure, "insecure", false, "allow listening beyond loopback without encryption or authentication")
 	flags.StringVar(&logFormat, "log-format", "json", "json or text")
 	flags.StringVar(&logLevel, "log-level", "info", "debug, info, warn or error")

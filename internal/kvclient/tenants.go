@@ -38,6 +38,7 @@ func decodeTenant(tenant *wire.Tenant) TenantInfo {
 		CreatedAt:  hlc.Timestamp(tenant.GetCreatedAt()),
 		IsDeleting: tenant.GetDeleting(),
 
+		// safeguard: N3-recent-predecessor
 		HasRecentPredecessor: tenant.GetPredecessorDeletedAt() != 0,
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/driftproof/driftproof/internal/cluster/controller"
 	"github.com/driftproof/driftproof/internal/cluster/placement"
 	"github.com/driftproof/driftproof/internal/replica/lease"
+	"github.com/driftproof/driftproof/internal/security/auth"
 )
 
 // Defaults of the node command's flags.
@@ -32,9 +33,13 @@ const (
 	// DefaultShutdownDelay exceeds three probes at intervals of 2 s, the default of HAProxy.
 	DefaultShutdownDelay = 7 * time.Second
 	DefaultMemory        = 2 * gibibyte
+
+	DefaultMaxTokenTableAge = auth.DefaultMaxTableAge
 )
 
 const (
+	minTokenTableAge  = 10 * time.Second
+	maxTokenTableAge  = 365 * 24 * time.Hour
 	minGCInterval     = 10 * time.Millisecond
 	maxGCInterval     = 24 * time.Hour
 	minClockSkew      = 10 * time.Millisecond
@@ -69,6 +74,8 @@ type Config struct {
 	IsSourceGone  bool
 	// CertDirectory is empty on an unsecured node.
 	CertDirectory string
+	// MaxTokenTableAge is auth.Config.MaxTableAge.
+	MaxTokenTableAge time.Duration
 
 	Retention, GCInterval, MaxClockSkew, MinLease time.Duration
 	Memory                                        ByteSize
@@ -118,6 +125,7 @@ func (c *Config) validate() error {
 		validateDuration("--gc-interval", c.GCInterval, minGCInterval, maxGCInterval),
 		validateDuration("--min-lease", cmp.Or(c.MinLease, DefaultMinLease), lease.MinLease, lease.Period),
 		validateDuration("--max-clock-skew", c.MaxClockSkew, minClockSkew, maxClockSkew),
+		validateDuration("--max-token-table-age", c.MaxTokenTableAge, minTokenTableAge, maxTokenTableAge),
 		validateDuration("--repair-delay", c.RepairDelay, minPlacementDelay, maxPlacementDelay),
 		validateDuration("--shutdown-delay", c.ShutdownDelay, 0, maxShutdownDelay),
 		validateDuration("--merge-delay", c.MergeDelay, minPlacementDelay, maxPlacementDelay),

@@ -11,7 +11,8 @@ import (
 func checkConfig(modify func(*Config)) (endpoints, error) {
 	config := Config{
 		ListenAddress: DefaultListenAddress, Zone: DefaultZone, DataDirectory: "data", Memory: DefaultMemory,
-		RepairDelay: DefaultRepairDelay, MergeDelay: DefaultMergeDelay, SplitSize: DefaultSplitSize, SplitRate: DefaultSplitRate,
+		MaxTokenTableAge: DefaultMaxTokenTableAge,
+		RepairDelay:      DefaultRepairDelay, MergeDelay: DefaultMergeDelay, SplitSize: DefaultSplitSize, SplitRate: DefaultSplitRate,
 		Retention: DefaultRetention, GCInterval: DefaultGCInterval, MaxClockSkew: DefaultMaxClockSkew,
 	}
 	modify(&config)

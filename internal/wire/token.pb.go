@@ -649,8 +649,10 @@ type TokenSyncResponse struct {
 	// The nodes that refuse the revoked token, and will after a restart.
 	ConfirmedNodeIds []uint64 `protobuf:"varint,4,rep,packed,name=confirmed_node_ids,json=confirmedNodeIds,proto3" json:"confirmed_node_ids,omitempty"`
 	// A big-endian bit set of the tokens that are known to be revoked, but not by the receiver's copy of the log.
-	SuspendedIds  []byte        `protobuf:"bytes,5,opt,name=suspended_ids,json=suspendedIds,proto3" json:"suspended_ids,omitempty"`
-	Gaps          *TokenLogGaps `protobuf:"bytes,6,opt,name=gaps,proto3" json:"gaps,omitempty"`
+	SuspendedIds []byte        `protobuf:"bytes,5,opt,name=suspended_ids,json=suspendedIds,proto3" json:"suspended_ids,omitempty"`
+	Gaps         *TokenLogGaps `protobuf:"bytes,6,opt,name=gaps,proto3" json:"gaps,omitempty"`
+	// The time since the catalog's log was known to have at most entry_count entries. Unset if the receiver knows no such time.
+	AgeNs         *int64 `protobuf:"varint,7,opt,name=age_ns,json=ageNs,proto3,oneof" json:"age_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -727,6 +729,13 @@ func (x *TokenSyncResponse) GetGaps() *TokenLogGaps {
 	return nil
 }
 
+func (x *TokenSyncResponse) GetAgeNs() int64 {
+	if x != nil && x.AgeNs != nil {
+		return *x.AgeNs
+	}
+	return 0
+}
+
 var File_internal_wire_token_proto protoreflect.FileDescriptor
 
 const file_internal_wire_token_proto_rawDesc = "" +
@@ -771,7 +780,7 @@ const file_internal_wire_token_proto_rawDesc = "" +
 	"\x13revocation_sequence\x18\x03 \x01(\x04R\x12revocationSequence\x12;\n" +
 	"\n" +
 	"forward_to\x18\x04 \x03(\v2\x1c.driftproof.internal.v1.NodeR\tforwardTo\x128\n" +
-	"\x04gaps\x18\x05 \x01(\v2$.driftproof.internal.v1.TokenLogGapsR\x04gaps\"\x96\x02\n" +
+	"\x04gaps\x18\x05 \x01(\v2$.driftproof.internal.v1.TokenLogGapsR\x04gaps\"\xbd\x02\n" +
 	"\x11TokenSyncResponse\x12\x1f\n" +
 	"\ventry_count\x18\x01 \x01(\x04R\n" +
 	"entryCount\x126\n" +
@@ -779,7 +788,9 @@ const file_internal_wire_token_proto_rawDesc = "" +
 	"\tis_loaded\x18\x03 \x01(\bR\bisLoaded\x12,\n" +
 	"\x12confirmed_node_ids\x18\x04 \x03(\x04R\x10confirmedNodeIds\x12#\n" +
 	"\rsuspended_ids\x18\x05 \x01(\fR\fsuspendedIds\x128\n" +
-	"\x04gaps\x18\x06 \x01(\v2$.driftproof.internal.v1.TokenLogGapsR\x04gaps*\xa3\x01\n" +
+	"\x04gaps\x18\x06 \x01(\v2$.driftproof.internal.v1.TokenLogGapsR\x04gaps\x12\x1a\n" +
+	"\x06age_ns\x18\a \x01(\x03H\x00R\x05ageNs\x88\x01\x01B\t\n" +
+	"\a_age_ns*\xa3\x01\n" +
 	"\tTokenRole\x12\x1a\n" +
 	"\x16TOKEN_ROLE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10TOKEN_ROLE_ADMIN\x10\x01\x12\x19\n" +
@@ -850,6 +861,7 @@ func file_internal_wire_token_proto_init() {
 		(*TokenRequest_RevokeId)(nil),
 		(*TokenRequest_List)(nil),
 	}
+	file_internal_wire_token_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

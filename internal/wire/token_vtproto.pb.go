@@ -261,6 +261,10 @@ func (m *TokenSyncResponse) CloneVT() *TokenSyncResponse {
 		copy(tmpBytes, rhs)
 		r.SuspendedIds = tmpBytes
 	}
+	if rhs := m.AgeNs; rhs != nil {
+		tmpVal := *rhs
+		r.AgeNs = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -800,6 +804,11 @@ func (m *TokenSyncResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AgeNs != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.AgeNs))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.Gaps != nil {
 		size, err := m.Gaps.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1103,6 +1112,9 @@ func (m *TokenSyncResponse) SizeVT() (n int) {
 	if m.Gaps != nil {
 		l = m.Gaps.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.AgeNs != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.AgeNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2466,6 +2478,26 @@ func (m *TokenSyncResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AgeNs", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AgeNs = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3841,6 +3873,26 @@ func (m *TokenSyncResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AgeNs", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AgeNs = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -99,7 +99,7 @@ A *marked* test is [expected to fail](../../docs/testing.md#known-issues). "Not 
 | 27 | `token revoke` exits with 0 although a node has not confirmed | [Fixed](../bugs/unconfirmed-revocation-succeeds.md) | `TestEveryInterfaceNamesTheUnconfirmedNodes` |
 | | It exits with 1 just after a node's restart | [Open](../bugs/revocation-misses-a-restarted-node.md) | Not attempted. Marked: `TestRevocationWaitsForTheRedialOfARestartedNode` |
 | | An isolated node accepts a revoked token | [Fixed](../bugs/isolated-node-accepts-revoked-token.md) | `TestIsolatedNodeStopsAcceptingARevokedToken` |
-| | So does an isolated group of nodes | [Impossible](../bugs/isolated-node-accepts-revoked-token.md) | It sees the same as in an outage of the catalog, during which it must serve |
+| | So does an isolated group of nodes | [Bounded](../decisions/token-table-age.md) | `TestCutOffGroupRefusesTokensAtTheMaximumTableAge` |
 | | A secured cluster without a majority fires no critical alert | [Fixed](../bugs/no-critical-alert-without-a-majority.md) | `TestAlertsFire` |
 | | Nor does the loss of all replicas of a shard, but one cut link does | [Fixed](../bugs/no-critical-alert-without-a-replica.md) | `TestAlertsFire`, `TestShardWithoutASurvivingReplicaIsCountedAsUnavailable` |
 | | Adding nodes fires `DriftproofShardsUnavailable` | [Fixed](../bugs/growth-fires-a-critical-alert.md) | `TestUnavailableCountOmitsAHandoverUntilItsDeadline` |

@@ -29,4 +29,8 @@ var securitySafeguards = []safeguard{
 		name: "tokens-on-isolated-node", guard: test{"internal/security/auth", "TestIsolatedNodeRefusesTokensUntilOneNeighborAnswers"}, expected: acceptedRevokedToken,
 		edits: []edit{replace("a.replicator.hasLostAllNeighbors()", "false")},
 	},
+	{
+		name: "tokens-in-cut-off-group", guard: test{"internal/security/auth", "TestCutOffGroupRefusesTokensAtTheMaximumTableAge"}, expected: acceptedRevokedToken,
+		edits: []edit{replace("a.table.age.getAge() >= maxAge", "false")},
+	},
 }

@@ -7,6 +7,7 @@ import (
 	"crypto/tls"
 	"encoding/base64"
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"strings"
@@ -54,6 +55,8 @@ type Config struct {
 	IsStoreOpening func() bool
 	// VersionGate may be nil. Revoked tokens then stay in memory.
 	VersionGate clusterversion.Gate
+	// MaxTableAge is how long tokens are accepted after the table was last known to be complete. 0 means DefaultMaxTableAge.
+	MaxTableAge time.Duration
 	// Run and every revocation require Peers and Storage.
 	Peers   Peers
 	Storage Storage
@@ -91,6 +94,7 @@ type refresh struct {
 func NewAuthenticator(config Config) *Authenticator {
 	a := &Authenticator{config: config, table: newTable(), refreshRequests: make(chan struct{}, 1), appendLock: semaphore.NewWeighted(1)}
 	a.nextRefresh.Store(&refresh{finished: make(chan struct{})})
+	a.table.age.startedAt = time.Now()
 	a.issuedTenants.config, a.table.versionGate = &a.config, config.VersionGate
 	a.revocation = &savedRevocation{table: a.table, storage: config.Storage}
 	a.replicator = &replicator{table: a.table, peers: config.Peers, revocation: a.revocation}
@@ -111,6 +115,7 @@ func (a *Authenticator) Run(ctx context.Context) error {
 		current, startedAt := a.nextRefresh.Swap(&refresh{finished: make(chan struct{})}), time.Now()
 		if current.err = a.readLog(ctx); current.err == nil {
 			a.refreshedAt.Store(&startedAt)
+			a.table.age.recordCompleteAt(startedAt)
 			a.revocation.hasLeaderLog.Store(true)
 			a.table.isLoaded.Store(true)
 			a.table.suspendedIDs.Store(nil)
@@ -122,7 +127,7 @@ func (a *Authenticator) Run(ctx context.Context) error {
 		if current.err != nil && (a.config.IsStoreOpening == nil || !a.config.IsStoreOpening()) {
 			a.readLogCopies(ctx)
 		}
-		a.updateIsolation()
+		a.updateRefusalCause()
 		close(current.finished)
 		if err := a.revocation.save(ctx, refreshSaveTimeout); err != nil {
 			return err
@@ -141,18 +146,26 @@ func (a *Authenticator) readLogCopies(ctx context.Context) {
 	hasReplicaLog := !a.HasTokens() && a.config.ScanApplied != nil && a.readAppliedLog(ctx)
 	// safeguard: revocation-from-peers
 	hasPeerLog := a.replicator.pullFromNeighbors(ctx)
+	a.updateRefusalCause() // A node that starts accepts no token from a copy that is too old.
 	// safeguard: revocation-after-restart
 	if (hasReplicaLog || hasPeerLog) && a.revocation.canEnforceRevocations() {
 		a.table.isLoaded.Store(true)
 	}
 }
 
-// updateIsolation suspends the tokens of a node that has lost the catalog and every neighbor. Such a node is in no shard's majority.
-func (a *Authenticator) updateIsolation() {
+// updateRefusalCause suspends all tokens if the table is too old, or if the node has lost the catalog and every neighbor and so is in no shard's majority.
+func (a *Authenticator) updateRefusalCause() {
+	var cause *string
+	switch maxAge := cmp.Or(a.config.MaxTableAge, DefaultMaxTableAge); {
 	// safeguard: tokens-on-isolated-node
-	isIsolated := a.replicator.hasLostAllNeighbors() && time.Since(a.GetRefreshTime()) >= isolationTimeout
-	if wasIsolated := a.table.isIsolated.Swap(isIsolated); isIsolated && !wasIsolated {
-		a.config.Logger.Warn("refusing all tokens until another node answers, because no revocation can reach this node")
+	case a.replicator.hasLostAllNeighbors() && time.Since(a.GetRefreshTime()) >= isolationTimeout:
+		cause = new("reaches no other node")
+	// safeguard: tokens-in-cut-off-group
+	case a.table.age.getAge() >= maxAge:
+		cause = new(fmt.Sprintf("has had no confirmation of its tokens from the catalog for --max-token-table-age (%v)", maxAge))
+	}
+	if previous := a.table.refusalCause.Swap(cause); cause != nil && previous == nil {
+		a.config.Logger.Warn("refusing all tokens, because a revocation may not have reached this node", "cause", "the node "+*cause)
 	}
 }
 
@@ -165,7 +178,9 @@ func (a *Authenticator) awaitNextRefresh(ctx context.Context) {
 // ObserveLogLength takes a recent length of the log from the controller, in place of a poll. It does not block.
 func (a *Authenticator) ObserveLogLength(entryCount uint64) {
 	if a.table.countEntries() >= entryCount {
-		a.confirmedAt.Store(new(time.Now()))
+		now := time.Now()
+		a.confirmedAt.Store(&now)
+		a.table.age.recordCompleteAt(now)
 	} else {
 		a.requestRefresh()
 	}
@@ -246,11 +261,11 @@ func (a *Authenticator) HasTokens() bool { return a.table.isLoaded.Load() }
 
 // CheckAcceptsTokens returns why the node refuses all tokens, or nil.
 func (a *Authenticator) CheckAcceptsTokens() error {
-	switch {
+	switch cause := a.table.refusalCause.Load(); {
 	case !a.HasTokens():
 		return errors.New("the node has not read the tokens from the catalog yet")
-	case a.table.isIsolated.Load():
-		return errors.New("the node reaches no other node, so it refuses all tokens")
+	case cause != nil:
+		return fmt.Errorf("the node %s, so it refuses all tokens", *cause)
 	}
 	return nil
 }

@@ -46,8 +46,8 @@ type Principal struct {
 	token *wire.Token
 	// revocationSequence is at or above the sequence number of the entry that revoked the token, or 0. It never returns to 0.
 	revocationSequence atomic.Uint64
-	// isNodeIsolated is table.isIsolated, or nil for a node.
-	isNodeIsolated *atomic.Bool
+	// refusalCause is table.refusalCause, or nil for a node.
+	refusalCause *atomic.Pointer[string]
 	// suspendedIDs is table.suspendedIDs, or nil for a node.
 	suspendedIDs *atomic.Pointer[big.Int]
 }
@@ -119,9 +119,12 @@ func (p *Principal) CheckRevocation() error {
 	if p.isSuspended() {
 		return wire.Errorf(wire.Code_CODE_UNAVAILABLE, "another node reports token %d as revoked, and this node cannot read the catalog", p.token.Id)
 	}
-	if p.isNodeIsolated != nil && p.isNodeIsolated.Load() {
+	if p.refusalCause == nil {
+		return nil
+	}
+	if cause := p.refusalCause.Load(); cause != nil {
 		return wire.Errorf(wire.Code_CODE_UNAVAILABLE,
-			"this node reaches no other node, so it cannot check whether token %d is revoked; use another node, or a node certificate (--cert-dir)", p.token.Id)
+			"this node %s, so it cannot check whether token %d is revoked; use another node, or a node certificate (--cert-dir)", *cause, p.token.Id)
 	}
 	return nil
 }

@@ -110,12 +110,16 @@ func (r *replicator) hasLostAllNeighbors() bool {
 
 func (r *replicator) pullLog(ctx context.Context, neighbor *wire.Node) (isLoaded bool, err error) {
 	for {
+		sentAt := time.Now()
 		response, err := r.sendSync(ctx, neighbor, &wire.TokenSyncRequest{}, lookupTimeout)
 		if err != nil {
 			return false, err
 		}
 		r.revocation.adoptSuspendedIDs(response.SuspendedIds)
 		if r.table.countEntries() >= response.EntryCount {
+			if response.AgeNs != nil {
+				r.table.age.recordCompleteAt(sentAt.Add(-time.Duration(*response.AgeNs)))
+			}
 			return response.IsLoaded, nil
 		}
 	}
@@ -151,8 +155,8 @@ func (r *replicator) handleSync(ctx context.Context, value []byte) *wire.Respons
 	if err := r.table.applyPage(request.Entries, request.Gaps); err != nil && !errors.Is(err, errMissingEntry) {
 		return wire.ErrorResponse(err)
 	}
-	// The flag is read first, so that the count covers the log that was loaded.
-	response := &wire.TokenSyncResponse{IsLoaded: r.table.isLoaded.Load(), EntryCount: r.table.countEntries()}
+	// The flag and the age are read first, so that the count covers the log that they describe.
+	response := &wire.TokenSyncResponse{IsLoaded: r.table.isLoaded.Load(), AgeNs: r.table.age.encodeAge(), EntryCount: r.table.countEntries()}
 	response.Entries, response.Gaps = r.table.listPage(request.EntryCount, syncPageLength)
 	response.SuspendedIds = r.revocation.encodeSuspendedIDs()
 	if sequence := request.RevocationSequence; sequence != 0 && sequence <= response.EntryCount {

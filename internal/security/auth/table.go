@@ -95,8 +95,9 @@ type table struct {
 	// isLoaded is set permanently once the table holds the whole log of the catalog's leader, or that of another
 	// replica or a peer if the saved revocations can be enforced with it. Until then no token is accepted.
 	isLoaded atomic.Bool
-	// isIsolated suspends every token while no revocation can reach the node.
-	isIsolated atomic.Bool
+	// refusalCause, unless it is nil, suspends every token. It is a predicate whose subject is the node.
+	refusalCause atomic.Pointer[string]
+	age          tableAge
 	// suspendedIDs is nil, or an immutable bit set of the tokens that neighbors have reported as revoked without sending that entry.
 	suspendedIDs atomic.Pointer[big.Int]
 	// revokedIDs has a bit for each revoked token.
@@ -140,7 +141,7 @@ func (t *table) findByID(id uint64) *Principal {
 }
 
 func (t *table) newPrincipal(token *wire.Token, revocationSequence uint64) *Principal {
-	principal := &Principal{token: token, isNodeIsolated: &t.isIsolated, suspendedIDs: &t.suspendedIDs}
+	principal := &Principal{token: token, refusalCause: &t.refusalCause, suspendedIDs: &t.suspendedIDs}
 	principal.revocationSequence.Store(revocationSequence)
 	return principal
 }
