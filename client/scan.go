@@ -59,6 +59,9 @@ type Page struct {
 	Cursor string
 	// Checksum and SinceChecksum are 0 without [WithChecksums].
 	Checksum, SinceChecksum uint64
+	// CompleteSince is set by [Tenant.History]. The history has the value at this timestamp and every later version.
+	// Cleanup may have removed older ones. It can rise between pages, so use the highest.
+	CompleteSince Timestamp
 }
 
 // copyItem lets the caller keep a key or a value without pinning the buffer of its page.
@@ -71,6 +74,7 @@ func convertPage(page kvclient.Page) Page {
 	return Page{
 		Timestamp: page.Timestamp, Items: convertSlice(page.Items, copyItem), NextPageToken: page.NextPageToken,
 		Cursor: page.Cursor, Checksum: page.Checksum, SinceChecksum: page.SinceChecksum,
+		CompleteSince: page.CompleteSince,
 	}
 }
 
@@ -123,6 +127,7 @@ func (t *Tenant) Scan(ctx context.Context, query ScanQuery, options ...ReadOptio
 }
 
 // History returns one page of the versions of a key that garbage collection has kept, newest first, with tombstones.
+// The page's CompleteSince says from which timestamp they are complete.
 func (t *Tenant) History(ctx context.Context, query HistoryQuery, options ...ReadOption) (Page, error) {
 	page, err := t.handle.History(ctx, kvclient.HistoryQuery(query), mergeReadOptions(options))
 	return convertPage(page), wrapError(ctx, err)

@@ -23,6 +23,8 @@ type itemFormat struct {
 	header      []string
 	formatRow   func(kvclient.Item) []string
 	newDocument func(kvclient.Item) any
+	// hasCompleteSince ends the output with client.Page.CompleteSince.
+	hasCompleteSince bool
 }
 
 var scanFormat = itemFormat{
@@ -47,7 +49,8 @@ var historyFormat = itemFormat{
 		}
 		return []string{item.Timestamp.String(), formatTime(item.Timestamp), "put", formatValue(item.Value)}
 	},
-	newDocument: func(item kvclient.Item) any { return apijson.NewVersion(item) },
+	newDocument:      func(item kvclient.Item) any { return apijson.NewVersion(item) },
+	hasCompleteSince: true,
 }
 
 func newScanCommand() *cobra.Command {
@@ -191,13 +194,15 @@ type pagePrinter struct {
 	printer
 	itemFormat
 	hasStarted, hasItems bool
+	// completeSince is the highest of the pages.
+	completeSince client.Timestamp
 	// buffer passes a large item on without a copy.
 	buffer *bufio.Writer
 }
 
 func (p *pagePrinter) printPage(page client.Page, isLast bool) error {
 	isFirst := !p.hasStarted
-	p.hasStarted = true
+	p.hasStarted, p.completeSince = true, max(p.completeSince, page.CompleteSince)
 	if p.format == outputJSON {
 		return p.printJSONPage(page, isFirst, isLast)
 	}
@@ -208,7 +213,11 @@ func (p *pagePrinter) printPage(page client.Page, isLast bool) error {
 	for _, item := range page.Items {
 		rows = append(rows, p.formatRow(kvclient.Item(item)))
 	}
-	return p.printTable(rows)
+	if err := p.printTable(rows); err != nil || !isLast || !p.hasCompleteSince || p.completeSince == 0 {
+		return err
+	}
+	_, err := fmt.Fprintf(p.writer, "Complete since %s (%s). Cleanup may have removed older versions.\n", p.completeSince, formatTime(p.completeSince))
+	return err
 }
 
 func (p *pagePrinter) printJSONPage(page client.Page, isFirst, isLast bool) error {
@@ -226,7 +235,11 @@ func (p *pagePrinter) printJSONPage(page client.Page, isFirst, isLast bool) erro
 		}
 	}
 	if isLast {
-		fmt.Fprintf(p.buffer, `],"next_page_token":%q}`+"\n", page.NextPageToken)
+		fmt.Fprintf(p.buffer, `],"next_page_token":%q`, page.NextPageToken)
+		if p.hasCompleteSince {
+			fmt.Fprintf(p.buffer, `,"complete_since":"%s"`, p.completeSince)
+		}
+		fmt.Fprintln(p.buffer, "}")
 	}
 	return p.buffer.Flush()
 }

@@ -2,6 +2,7 @@ package kvclient
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"math"
@@ -67,6 +68,8 @@ type Page struct {
 	Cursor string
 	// Checksum and SinceChecksum are the mvcc.ScanChecksums of the page's key range, if requested.
 	Checksum, SinceChecksum uint64
+	// CompleteSince is set for a history, which has the value at that timestamp and every later version. It can rise between pages.
+	CompleteSince hlc.Timestamp
 }
 
 func decodePage(response *wire.Response) Page {
@@ -287,6 +290,8 @@ func (t *Tenant) History(ctx context.Context, query HistoryQuery, options ReadOp
 		return Page{}, err
 	}
 	page := decodePage(response)
+	// Without the shard's statement, only the value at the read timestamp is certain.
+	page.CompleteSince = hlc.Timestamp(*cmp.Or(response.CompleteSince, &response.Timestamp))
 	for index := range page.Items {
 		page.Items[index].Key = query.Key
 	}

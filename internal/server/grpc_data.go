@@ -155,6 +155,8 @@ func (s *grpcService) History(ctx context.Context, request *pb.HistoryRequest) (
 		for index, item := range page.Items {
 			items[index] = &pb.Version{Timestamp: uint64(item.Timestamp), Value: item.Value, Deleted: item.IsDeleted}
 		}
-		return &pb.HistoryResponse{Timestamp: uint64(page.Timestamp), Items: items, NextPageToken: page.NextPageToken}, err
+		return &pb.HistoryResponse{
+			Timestamp: uint64(page.Timestamp), Items: items, NextPageToken: page.NextPageToken, CompleteSince: uint64(page.CompleteSince),
+		}, err
 	})
 }

@@ -127,6 +127,6 @@ func decodeHistory(in *input) operation {
 	options := in.getReadOptions()
 	return in.bindTenant(func(ctx context.Context, tenant *kvclient.Tenant) (response, error) {
 		page, err := tenant.History(ctx, query, options)
-		return response{timestamp: page.Timestamp, document: apijson.NewPage(page, apijson.NewVersion)}, err
+		return response{timestamp: page.Timestamp, document: apijson.NewHistoryPage(page)}, err
 	})
 }

@@ -1031,8 +1031,10 @@ type Response struct {
 	// Set if the leader has compared checked_keys. unchanged_indexes then has those in its shard that certainly have no newer version.
 	HasCheckedKeys   bool     `protobuf:"varint,130,opt,name=has_checked_keys,json=hasCheckedKeys,proto3" json:"has_checked_keys,omitempty"`
 	UnchangedIndexes []uint32 `protobuf:"varint,131,rep,packed,name=unchanged_indexes,json=unchangedIndexes,proto3" json:"unchanged_indexes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// A history omits no version above this timestamp. A node of cluster version 3 leaves it unset.
+	CompleteSince *uint64 `protobuf:"fixed64,72,opt,name=complete_since,json=completeSince,proto3,oneof" json:"complete_since,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
@@ -1210,6 +1212,13 @@ func (x *Response) GetUnchangedIndexes() []uint32 {
 		return x.UnchangedIndexes
 	}
 	return nil
+}
+
+func (x *Response) GetCompleteSince() uint64 {
+	if x != nil && x.CompleteSince != nil {
+		return *x.CompleteSince
+	}
+	return 0
 }
 
 // Each frame of a stream from the Go client, or from a node's router, is a RequestBatch.
@@ -1612,7 +1621,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x05Route\x128\n" +
 	"\x05shard\x18\x01 \x01(\v2\".driftproof.internal.v1.DescriptorR\x05shard\x12$\n" +
 	"\x0eleader_node_id\x18\x02 \x01(\x04R\fleaderNodeId\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\xec\x05\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\xab\x06\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x120\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x1c.driftproof.internal.v1.CodeR\x04code\x12\x18\n" +
@@ -1639,7 +1648,9 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\vfailed_step\x18F \x01(\rR\n" +
 	"failedStep\x12)\n" +
 	"\x10has_checked_keys\x18\x82\x01 \x01(\bR\x0ehasCheckedKeys\x12,\n" +
-	"\x11unchanged_indexes\x18\x83\x01 \x03(\rR\x10unchangedIndexes\"K\n" +
+	"\x11unchanged_indexes\x18\x83\x01 \x03(\rR\x10unchangedIndexes\x12*\n" +
+	"\x0ecomplete_since\x18H \x01(\x06H\x00R\rcompleteSince\x88\x01\x01B\x11\n" +
+	"\x0f_complete_since\"K\n" +
 	"\fRequestBatch\x12;\n" +
 	"\brequests\x18\x01 \x03(\v2\x1f.driftproof.internal.v1.RequestR\brequests\"\x8c\x01\n" +
 	"\rResponseBatch\x12>\n" +
@@ -1786,6 +1797,7 @@ func file_internal_wire_request_proto_init() {
 	}
 	file_internal_wire_shard_proto_init()
 	file_internal_wire_version_proto_init()
+	file_internal_wire_request_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -248,6 +248,10 @@ func (m *Response) CloneVT() *Response {
 		copy(tmpContainer, rhs)
 		r.UnchangedIndexes = tmpContainer
 	}
+	if rhs := m.CompleteSince; rhs != nil {
+		tmpVal := *rhs
+		r.CompleteSince = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1052,6 +1056,14 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if m.CompleteSince != nil {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(*m.CompleteSince))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc1
+	}
 	if m.Reverse {
 		i--
 		if m.Reverse {
@@ -1810,6 +1822,9 @@ func (m *Response) SizeVT() (n int) {
 	}
 	if m.Reverse {
 		n += 3
+	}
+	if m.CompleteSince != nil {
+		n += 10
 	}
 	if m.HasCheckedKeys {
 		n += 3
@@ -3767,6 +3782,17 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Reverse = bool(v != 0)
+		case 72:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CompleteSince", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.CompleteSince = &v
 		case 130:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HasCheckedKeys", wireType)
@@ -6482,6 +6508,17 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Reverse = bool(v != 0)
+		case 72:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CompleteSince", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.CompleteSince = &v
 		case 130:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HasCheckedKeys", wireType)

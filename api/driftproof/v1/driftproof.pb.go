@@ -2378,6 +2378,9 @@ type HistoryResponse struct {
 	Items     []*Version `protobuf:"bytes,2,rep,name=items,proto3" json:"items,omitempty"`
 	// Empty on the last page.
 	NextPageToken string `protobuf:"bytes,3,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	// The history has the value at this timestamp and every later version. Cleanup may have removed older ones.
+	// It can rise between pages, so use the highest.
+	CompleteSince uint64 `protobuf:"varint,4,opt,name=complete_since,json=completeSince,proto3" json:"complete_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2431,6 +2434,13 @@ func (x *HistoryResponse) GetNextPageToken() string {
 		return x.NextPageToken
 	}
 	return ""
+}
+
+func (x *HistoryResponse) GetCompleteSince() uint64 {
+	if x != nil {
+		return x.CompleteSince
+	}
+	return 0
 }
 
 type Snapshot struct {
@@ -3816,11 +3826,12 @@ const file_api_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\aVersion\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
-	"\adeleted\x18\x03 \x01(\bR\adeleted\"\x85\x01\n" +
+	"\adeleted\x18\x03 \x01(\bR\adeleted\"\xac\x01\n" +
 	"\x0fHistoryResponse\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12,\n" +
 	"\x05items\x18\x02 \x03(\v2\x16.driftproof.v1.VersionR\x05items\x12&\n" +
-	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\x8a\x01\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\x12%\n" +
+	"\x0ecomplete_since\x18\x04 \x01(\x04R\rcompleteSince\"\x8a\x01\n" +
 	"\bSnapshot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12\x1d\n" +

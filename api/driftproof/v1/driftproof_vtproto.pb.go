@@ -810,6 +810,7 @@ func (m *HistoryResponse) CloneVT() *HistoryResponse {
 	r := new(HistoryResponse)
 	r.Timestamp = m.Timestamp
 	r.NextPageToken = m.NextPageToken
+	r.CompleteSince = m.CompleteSince
 	if rhs := m.Items; rhs != nil {
 		tmpContainer := make([]*Version, len(rhs))
 		for k, v := range rhs {
@@ -3176,6 +3177,11 @@ func (m *HistoryResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CompleteSince != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CompleteSince))
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.NextPageToken) > 0 {
 		i -= len(m.NextPageToken)
 		copy(dAtA[i:], m.NextPageToken)
@@ -5055,6 +5061,9 @@ func (m *HistoryResponse) SizeVT() (n int) {
 	l = len(m.NextPageToken)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.CompleteSince != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CompleteSince))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10563,6 +10572,25 @@ func (m *HistoryResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.NextPageToken = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CompleteSince", wireType)
+			}
+			m.CompleteSince = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CompleteSince |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18279,6 +18307,25 @@ func (m *HistoryResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.NextPageToken = stringValue
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CompleteSince", wireType)
+			}
+			m.CompleteSince = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CompleteSince |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -103,7 +103,7 @@ func (read Read) fetchHistoryPage(reader *mvcc.Reader) (*wire.Response, error) {
 }
 
 func (read Read) fetchHistoryUntil(reader *mvcc.Reader, watermark hlc.Timestamp) (response *wire.Response, err error) {
-	request, response := read.Call.Request, &wire.Response{}
+	request, response := read.Call.Request, &wire.Response{CompleteSince: new(uint64(min(watermark, read.Timestamp)))}
 	newest, before := read.Timestamp, hlc.Timestamp(request.HistoryBefore)
 	if before != 0 {
 		newest = min(newest, before-1)

@@ -174,6 +174,17 @@ type Page[T any] struct {
 	Cursor        string        `json:"cursor,omitempty"`
 }
 
+// HistoryPage is one page of a key's versions.
+type HistoryPage struct {
+	Page[Version]
+	CompleteSince hlc.Timestamp `json:"complete_since"`
+}
+
+// NewHistoryPage converts page.
+func NewHistoryPage(page kvclient.Page) HistoryPage {
+	return HistoryPage{Page: NewPage(page, NewVersion), CompleteSince: page.CompleteSince}
+}
+
 // NewPage converts page, using convert for each item.
 func NewPage[T any](page kvclient.Page, convert func(kvclient.Item) T) Page[T] {
 	return Page[T]{Timestamp: page.Timestamp, Items: convertAll(page.Items, convert), NextPageToken: page.NextPageToken, Cursor: page.Cursor}
