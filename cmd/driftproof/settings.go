@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/driftproof/driftproof/client"
+	"github.com/driftproof/driftproof/internal/cluster/catalog"
 )
 
 const unlimitedText = "unlimited"
@@ -17,15 +18,22 @@ func newClusterSetRetentionCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "set-retention DURATION", Short: "Change how long old versions stay readable", Args: requireArguments,
 		Long: "Change how long old versions stay readable, such as 15m or 48h. Lowering it deletes older versions permanently,\n" +
-			"unless a snapshot holds them. Raising it restores nothing: the safe point pauses until it is that old.",
+			"unless a snapshot holds them, so it needs --delete-old-versions.\n" +
+			"Raising it restores nothing: the safe point pauses until it is that old.",
 	}
 	flags := addClientFlags(command, defaultTimeout)
+	isConfirmed := command.Flags().Bool("delete-old-versions", false, "confirm a lower retention, which cannot be undone")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		retention, err := time.ParseDuration(arguments[0])
 		if err != nil {
 			return fmt.Errorf("retention %.64q is not a duration such as 90s, 15m or 48h", arguments[0])
 		}
 		return flags.runConnected(command, func(ctx context.Context, cluster *connection) error {
+			if !*isConfirmed {
+				if err := checkRetentionIsNotLower(ctx, cluster.Client, retention); err != nil {
+					return err
+				}
+			}
 			if err := cluster.SetRetention(ctx, retention); err != nil {
 				return err
 			}
@@ -63,6 +71,16 @@ func addBalancingChange(command *cobra.Command, isPaused bool) *cobra.Command {
 		})
 	}
 	return command
+}
+
+// checkRetentionIsNotLower leaves a retention below the valid range to the catalog, whose error names that range.
+func checkRetentionIsNotLower(ctx context.Context, cluster *client.Client, retention time.Duration) error {
+	settings, err := cluster.GetSettings(ctx)
+	if err != nil || retention >= settings.Retention || retention < catalog.MinRetention {
+		return err
+	}
+	return fmt.Errorf("lowering the retention from %v to %v permanently deletes the older versions of all tenants, unless a snapshot holds them; "+
+		"nothing was changed; to confirm, pass --delete-old-versions", settings.Retention, retention)
 }
 
 type limitDocument struct {

@@ -25,7 +25,7 @@ func TestHistoryStatesFromWhichTimestampItIsComplete(t *testing.T) {
 	require.Equal(t, 2, itemCount)
 	require.Less(t, completeSince, first)
 
-	f.readText(t, "cluster set-retention 1s")
+	f.readText(t, "cluster set-retention 1s --delete-old-versions")
 	for deadline := time.Now().Add(time.Minute); itemCount == 2; time.Sleep(50 * time.Millisecond) {
 		require.Less(t, completeSince, second, "the first version is listed")
 		require.True(t, time.Now().Before(deadline), "cleanup removes the first version")

@@ -3,6 +3,7 @@ package operations
 import (
 	"errors"
 	"fmt"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -38,7 +39,20 @@ func TestRetentionChangesOnlineAndOutlivesFlags(t *testing.T) {
 	output, err := runCLI(t, cluster, "cluster set-retention 1ms")
 	require.Error(t, err)
 	require.Contains(t, output, "retention 1ms is outside the range")
-	requireCLI(t, cluster, "cluster set-retention 1s")
+	output, err = runCLI(t, cluster, "cluster set-retention 1s")
+	require.Error(t, err)
+	require.Contains(t, output, "to 1s permanently deletes")
+	settings, err := db.GetSettings(ctx)
+	require.NoError(t, err)
+	require.Greater(t, settings.Retention, time.Second)
+	requireCLI(t, cluster, "cluster set-retention 1s --delete-old-versions")
+	var logs []byte
+	for _, node := range cluster.Nodes {
+		log, err := os.ReadFile(node.LogPath)
+		require.NoError(t, err)
+		logs = append(logs, log...)
+	}
+	require.Regexp(t, `"WARN","msg":"the retention was lowered.*"retention":"1s"`, string(logs))
 	harness.WaitUntil(t, "the first version is collected", func() bool {
 		_, err := tenant.Get(ctx, key, client.At(first))
 		return errors.Is(err, client.ErrBelowWatermark)

@@ -36,6 +36,7 @@ func (c *Catalog) ReadSettings(ctx context.Context) (*wire.Settings, error) {
 // retention only pauses the safe point, which never falls.
 func (c *Catalog) ChangeSettings(ctx context.Context, origin Origin, request *wire.ChangeSettingsRequest) error {
 	resultKey := makeResultKey(resultChangeSettings, origin.Request)
+	var previousRetention time.Duration // It is 0 unless this call sets the retention.
 	_, err := c.submit(ctx, origin.After, func(t *transaction) (err error) {
 		// A restore command that was paused must not undo what the operator has set since another one completed the run.
 		if t.getItem(resultKey) != nil || (request.IsFromRestore && !t.root.IsRestoring()) {
@@ -43,6 +44,7 @@ func (c *Catalog) ChangeSettings(ctx context.Context, origin Origin, request *wi
 		}
 		switch change := request.Change.(type) {
 		case *wire.ChangeSettingsRequest_RetentionNs:
+			previousRetention = time.Duration(t.getSettings().RetentionNs)
 			err = t.setRetention(time.Duration(change.RetentionNs))
 		case *wire.ChangeSettingsRequest_Limit:
 			err = t.setLimit(change.Limit)
@@ -56,6 +58,14 @@ func (c *Catalog) ChangeSettings(ctx context.Context, origin Origin, request *wi
 		}
 		return err
 	}, resultKey, settingsKey)
+	switch retention := time.Duration(request.GetRetentionNs()); {
+	case err != nil || previousRetention == 0:
+	case retention < previousRetention:
+		c.config.Logger.Warn("the retention was lowered; cleanup deletes the older versions permanently",
+			"previous_retention", previousRetention.String(), "retention", retention.String())
+	case retention > previousRetention:
+		c.config.Logger.Info("the retention was raised", "previous_retention", previousRetention.String(), "retention", retention.String())
+	}
 	return err
 }
 
