@@ -32,7 +32,7 @@ A *marked* test is [expected to fail](../../docs/testing.md#known-issues). "Not 
 | | So is a scan with `since` | [Fixed](../decisions/scan-cursor.md) | A cursor replaces it. `TestScanSinceDetectsARollback` |
 | 7 | `import` accepts an export that was cut to nothing | [Fixed](../bugs/import-of-failed-export.md) | `TestImportRefusesEmptyInput` |
 | | It accepts one with a line missing and another added | [Fixed](../bugs/import-of-replaced-line.md) | `TestReplacedRecordIsRefused` |
-| | It accepts a cut file without markers | [Impossible](../bugs/import-of-replaced-line.md) | Its bytes are those of a complete, shorter file |
+| | It accepts a cut file without markers | [Fixed](../bugs/import-of-unmarked-export.md) | `TestImportRefusesAnExportWithoutItsMarkers` |
 | 8 | A repeat with another condition reports success | [Fixed](../bugs/repeat-with-another-condition.md) | `TestRepeatSucceedsOnlyIfItsConditionHeld` |
 | | A repeat by name writes to a re-created tenant | [Fixed](../decisions/idempotency-keys-by-name.md) | `TestRecreatedTenants`, `TestRepeatedWriteByNameIsRefusedUntilItsIdempotencyKeyExpires` |
 | | gRPC stores an unset value as empty | [Fixed](../bugs/grpc-unset-value.md) | `TestGRPC`, case `bad_input` |

@@ -3,6 +3,7 @@ package compatibility
 import (
 	"fmt"
 	"math"
+	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -99,8 +100,12 @@ func TestExportsStayImportable(t *testing.T) {
 		require.NoError(t, err)
 		for _, export := range expected.Exports {
 			importCount++
-			_, err := runCommand(t, clustertest.BuildBinary(t),
-				addConnectionFlags(cluster, "import", "--tenant", tenant.Info().Name, filepath.Join(directory, export.FileName))...)
+			path := filepath.Join(directory, export.FileName)
+			content, err := os.ReadFile(path)
+			require.NoError(t, err)
+			isUnmarked := !strings.Contains(string(content), "\t") // Export format 1 has no markers.
+			_, err = runCommand(t, clustertest.BuildBinary(t),
+				addConnectionFlags(cluster, "import", "--tenant", tenant.Info().Name, fmt.Sprint("--allow-unmarked=", isUnmarked), path)...)
 			require.NoError(t, err)
 			checkCopiedTenant(t, tenant, expected.Tenants[0], export.Timestamp)
 		}

@@ -29,7 +29,7 @@ func TestImportRefusesBase64ItemsOfTheAPI(t *testing.T) {
 	}
 	require.Empty(t, f.readTenant(target))
 
-	f.requireSuccess(`{"key":"YQ==","value":"MQ==","timestamp":"1"}`, "import", "-t", "target", "-")
+	f.requireSuccess(`{"key":"YQ==","value":"MQ==","timestamp":"1"}`, "import", "-t", "target", "--allow-unmarked", "-")
 	require.Equal(t, map[string]string{"YQ==": "MQ=="}, f.readTenant(target), "text in an export of format 1 may look like base64")
 }
 
@@ -47,5 +47,25 @@ func TestImportRefusesTruncatedExport(t *testing.T) {
 	}
 	require.Contains(t, f.requireFailure(lines[0]+lines[2]+lines[3], "import", "-t", "target", "-"), "has 3 records, but was written with 4")
 	f.requireSuccess(export+export, "import", "-t", "target", "-")
+	require.Equal(t, f.readTenant(source), f.readTenant(target))
+}
+
+func TestImportRefusesAnExportWithoutItsMarkers(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Config{NodeCount: 1})
+	source, target := f.createTenant("source"), f.createTenant("target")
+	f.requireSuccess(makeRecords(4, 1), "import", "-t", "source", "-")
+	export := f.requireSuccess("", "export", "-t", "source")
+	removeMarkers := strings.NewReplacer("\t", "", " ", "").Replace
+	lines := strings.SplitAfter(export, "\n")
+	for _, input := range []string{lines[1] + lines[2], removeMarkers(lines[0] + lines[1]), strings.ReplaceAll(lines[0], "\t", "    "), removeMarkers(export)} {
+		diagnostics := f.requireFailure(input, "import", "-t", "target", "-")
+		require.Contains(t, diagnostics, "--allow-unmarked")
+		require.Contains(t, diagnostics, "Nothing was written")
+	}
+	require.Empty(t, f.readTenant(target))
+	require.Contains(t, f.requireFailure(export+lines[1], "import", "-t", "target", "-"), "line 5: the record has a timestamp")
+	require.Contains(t, f.requireFailure(lines[0]+lines[1], "import", "-t", "target", "--allow-unmarked", "-"), "truncated")
+	f.requireSuccess(removeMarkers(export), "import", "-t", "target", "--allow-unmarked", "-")
 	require.Equal(t, f.readTenant(source), f.readTenant(target))
 }

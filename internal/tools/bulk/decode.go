@@ -34,6 +34,8 @@ type record struct {
 type recordDecoder struct {
 	input   *jsonlines.Decoder
 	markers markerChecker
+	// requiresMarkers refuses a record with a timestamp outside the markers of an export.
+	requiresMarkers bool
 }
 
 func newRecordDecoder(input io.Reader) *recordDecoder {
@@ -52,7 +54,12 @@ func (d *recordDecoder) decodeWrite() (write Write, err error) {
 	}
 	err = decoded.convert(&write)
 	timestamp, _ := strconv.ParseUint(string(bytes.Trim(decoded.Timestamp, `"`)), 10, 64) // A record outside an export needs none.
-	return write, cmp.Or(d.markers.checkRecord(decodeMarkers(d.input.GetSuffix()), write, timestamp), err)
+	found := decodeMarkers(d.input.GetSuffix())
+	hasTimestamp := len(decoded.Timestamp) > 0 && decoded.Timestamp.Kind() != 'n'
+	if d.requiresMarkers && hasTimestamp && d.markers.startLine == 0 && found.formatVersion == 0 {
+		err = cmp.Or(err, errUnmarkedRecord)
+	}
+	return write, cmp.Or(d.markers.checkRecord(found, write, timestamp), err)
 }
 
 func (r *record) convert(write *Write) error {

@@ -13,12 +13,14 @@ const repeatHint = "Import the whole input again"
 
 // groupLimitHint replaces repeatHint, because a plain repeat would be refused too.
 const groupLimitHint = "To load a key group above its limit, repeat the import with --ignore-group-limit and an admin token. " +
-	"If the deletes of a --since export make room, import the output of \"jq -c 'select(.deleted)' FILE\" first, and then FILE"
+	"If the deletes of a --since export make room, import the output of \"jq -c 'select(.deleted)' FILE\" with --allow-unmarked first, and then FILE"
 
 // ImportOptions configures Import.
 type ImportOptions struct {
 	// AllowsEmptyInput accepts an input without records, which a failed export also leaves.
 	AllowsEmptyInput bool
+	// AllowsUnmarkedRecords accepts an export that has lost its markers, and so cannot be checked.
+	AllowsUnmarkedRecords bool
 	// IgnoresGroupLimit needs the admin role.
 	IgnoresGroupLimit bool
 }
@@ -30,10 +32,12 @@ func (j Job) Import(ctx context.Context, tenant *client.Tenant, input io.Reader,
 	if options.IgnoresGroupLimit {
 		putOption = client.IgnoreGroupLimit()
 	}
+	decoder := newRecordDecoder(input)
+	decoder.requiresMarkers = !options.AllowsUnmarkedRecords
 	writer := j.StartWriter(ctx)
 	// The end of ctx cannot interrupt a read of a pipe or a terminal, so the reading goroutine is abandoned then.
 	finished := make(chan error, 1)
-	go func() { finished <- submitRecords(writer, tenant, putOption, newRecordDecoder(input)) }()
+	go func() { finished <- submitRecords(writer, tenant, putOption, decoder) }()
 	var err error
 	select {
 	case err = <-finished:

@@ -23,7 +23,7 @@ const (
 	checksumBits         = 32
 	endMarker            = "\t\t"
 	timestampPrefix      = `,"timestamp":"`
-	editedExportHint     = "If the file was edited on purpose, import the output of 'jq -c . FILE', which is not checked"
+	editedExportHint     = "If the file was edited on purpose, import the output of 'jq -c . FILE' with --allow-unmarked, which is not checked"
 )
 
 var (
@@ -95,6 +95,10 @@ type markerChecker struct {
 	// exportCount counts the start markers.
 	exportCount int
 }
+
+// errUnmarkedRecord refuses a record that an export has written, as its timestamp shows, outside that export's markers.
+var errUnmarkedRecord = errors.New("the record has a timestamp, but follows no start marker, so the input may be only a part of an export: " +
+	"its first line is missing, or a tool has rewritten it. If it has all the records that you expect, pass --allow-unmarked")
 
 // checkRecord is called for each record in turn.
 func (c *markerChecker) checkRecord(found markers, write Write, timestamp uint64) error {
