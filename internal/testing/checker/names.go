@@ -17,7 +17,7 @@ func checkCallsByName(tenants []*tenant, found *results) {
 		t.records = slices.DeleteFunc(t.records, func(r *history.Record) bool {
 			switch {
 			case !r.IsByName:
-			case r.Kind.IsWrite() && r.IdempotencyID != 0 && r.Outcome() == wire.Code_CODE_INVALID_ARGUMENT && cmp.Or(t.successor, t.predecessor) != nil:
+			case r.Kind.IsWrite() && r.IdempotencyID != 0 && r.Outcome() == wire.Code_CODE_INVALID_ARGUMENT && t.mayShareName():
 				return true // A re-created name refuses it before any shard. A read of its value would have no matching write.
 			case r.Kind.IsWrite():
 				t.checkWriteByName(r, found)
@@ -32,6 +32,11 @@ func checkCallsByName(tenants []*tenant, found *results) {
 	for _, t := range tenants {
 		t.records = append(t.records, refusedReads[t]...)
 	}
+}
+
+// mayShareName reports whether another tenant may have had t's name. The creation of a successor may have an unknown outcome.
+func (t *tenant) mayShareName() bool {
+	return t.predecessor != nil || t.successor != nil || t.firstDeletion != nil
 }
 
 // checkWriteByName checks one call, whereas the checks of a key merge the calls that share an idempotency key.
