@@ -185,7 +185,7 @@ var ruleSafeguards = []safeguard{
 		edits: []edit{replace("fence != nil && request.ChecksFenceFirst", "false")},
 	},
 	{
-		name: "N3-recent-predecessor", guard: inSimulation("TestRepeatedWriteByNameIsRefusedUntilItsIdempotencyKeyExpires"), expected: `Not equal`,
+		name: "N3-recent-predecessor", guard: inSimulation("TestRepeatedWriteByNameIsRefusedUntilItsIdempotencyKeyExpires"), expected: `with the predecessor in the name cache`,
 		edits: []edit{replace("tenant.GetPredecessorDeletedAt() != 0", "false")},
 	},
 	{
