@@ -24,7 +24,7 @@ linters:
         foundation:
           list-mode: lax
           files: ["!$test", "**/internal/base/hlc/*.go", "**/internal/cluster/health/*.go", "**/internal/cluster/exitnotice/*.go", "**/internal/base/keyspace/*.go", "**/internal/base/task/*.go", "**/internal/security/certs/*.go", "**/internal/base/pacing/*.go",
-            "**/internal/base/clusterversion/*.go", "**/internal/rpc/connlimit/*.go", "**/internal/storage/valuefile/*.go", "**/internal/base/durable/*.go", "**/internal/tools/jsonlines/*.go"]
+            "**/internal/base/clusterversion/*.go", "**/internal/rpc/connlimit/*.go", "**/internal/storage/valuefile/*.go", "**/internal/storage/diskspace/*.go", "**/internal/base/durable/*.go", "**/internal/tools/jsonlines/*.go"]
           deny: &module
             - pkg: github.com/driftproof/driftproof
               desc: imports point downward only; see the layers in docs/architecture.md
@@ -54,6 +54,7 @@ linters:
             - github.com/driftproof/driftproof/internal/base/task
             - github.com/driftproof/driftproof/internal/rpc/batchwire
             - github.com/driftproof/driftproof/internal/storage/valuefile
+            - github.com/driftproof/driftproof/internal/storage/diskspace
             - github.com/driftproof/driftproof/internal/wire
         network:
           list-mode: lax
@@ -86,6 +87,7 @@ linters:
             - github.com/driftproof/driftproof/internal/replica/shard
             - github.com/driftproof/driftproof/internal/base/task
             - github.com/driftproof/driftproof/internal/storage/valuefile
+            - github.com/driftproof/driftproof/internal/storage/diskspace
             - github.com/driftproof/driftproof/internal/wire
         coordination:
           list-mode: lax
@@ -175,6 +177,7 @@ linters:
             - github.com/driftproof/driftproof/internal/cluster/membership
             - github.com/driftproof/driftproof/internal/storage/mvcc
             - github.com/driftproof/driftproof/internal/storage/datadir
+            - github.com/driftproof/driftproof/internal/storage/diskspace
             - github.com/driftproof/driftproof/internal/storage/raftlog
             - github.com/driftproof/driftproof/internal/cluster/rebuild
             - github.com/driftproof/driftproof/internal/kvclient/router
@@ -198,6 +201,7 @@ linters:
             - github.com/driftproof/driftproof/internal/storage/bootmemory
             - github.com/driftproof/driftproof/internal/tools/bulk
             - github.com/driftproof/driftproof/internal/storage/datadir
+            - github.com/driftproof/driftproof/internal/storage/diskspace
             - github.com/driftproof/driftproof/internal/security/certs
             - github.com/driftproof/driftproof/internal/testing/faults
             - github.com/driftproof/driftproof/internal/testing/history
@@ -276,7 +280,7 @@ linters:
       - std-error-handling
     rules:
       - linters: [forbidigo]
-        path-except: ^internal/(storage/(bootmemory|datadir|mvcc|raftlog)|replica|cluster/(agent|catalog|controller|health|membership|placement|reporting|status)|kvclient|node/core)/
+        path-except: ^internal/(storage/(bootmemory|datadir|diskspace|mvcc|raftlog)|replica|cluster/(agent|catalog|controller|health|membership|placement|reporting|status)|kvclient|node/core)/
       - linters: [forbidigo, unparam]
         path: _test\.go$
 

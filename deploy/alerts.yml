@@ -95,7 +95,7 @@ groups:
         expr: driftproof_disk_full == 1
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} refuses puts for lack of disk space."
+          summary: "{{ $labels.instance }} is nearly out of disk space."
           runbook: docs/runbook.md#a-full-disk
       - alert: DriftproofDiskFilling
         expr: predict_linear(driftproof_disk_available_bytes[6h], 86400) < driftproof_disk_reserve_bytes

@@ -81,7 +81,7 @@ func (c statsCollector) Collect(metrics chan<- prometheus.Metric) {
 		{"disk_reserve_bytes", float64(node.ReserveBytes()), "Free space below which puts are refused."},
 		{"degraded", encodeBool(node.Health.IsDegraded()), "1 while the node is much slower than its peers, and leads no shard that another can."},
 		{"node_delay_seconds", node.Health.Delay.Seconds(), "The delay that the node's disk, links and scheduling add to a request."},
-		{"disk_full", encodeBool(node.IsDiskFull), "1 while puts are refused for lack of disk space."},
+		{"disk_full", encodeBool(node.IsDiskFull), "1 while the free disk space is below the reserve."},
 		{"transport_messages_sent_total", float64(network.MessagesSent), "Network messages sent to peers."},
 		{"transport_frames_sent_total", float64(network.FramesSent), "Frames sent to peers, several to a network message."},
 		{"transport_frames_dropped_total", float64(network.FramesDropped), "Frames dropped because a peer was unreachable or slow."},

@@ -39,6 +39,7 @@ type ReplicaMessage struct {
 	RecoveryQuery   *RecoveryQuery         `protobuf:"bytes,11,opt,name=recovery_query,json=recoveryQuery,proto3" json:"recovery_query,omitempty"`
 	RecoveryAnswer  *RecoveryAnswer        `protobuf:"bytes,12,opt,name=recovery_answer,json=recoveryAnswer,proto3" json:"recovery_answer,omitempty"`
 	RolledBack      *RolledBack            `protobuf:"bytes,13,opt,name=rolled_back,json=rolledBack,proto3" json:"rolled_back,omitempty"`
+	NoSpace         *NoSpace               `protobuf:"bytes,20,opt,name=no_space,json=noSpace,proto3" json:"no_space,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -160,6 +161,13 @@ func (x *ReplicaMessage) GetRecoveryAnswer() *RecoveryAnswer {
 func (x *ReplicaMessage) GetRolledBack() *RolledBack {
 	if x != nil {
 		return x.RolledBack
+	}
+	return nil
+}
+
+func (x *ReplicaMessage) GetNoSpace() *NoSpace {
+	if x != nil {
+		return x.NoSpace
 	}
 	return nil
 }
@@ -582,6 +590,61 @@ func (*SnapshotRequest) Descriptor() ([]byte, []int) {
 	return file_internal_wire_consensus_proto_rawDescGZIP(), []int{8}
 }
 
+// NoSpace tells a leader that the sender has dropped an append or a Raft snapshot, which does not fit on its disk (S11).
+type NoSpace struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How long the leader should pause the sender, in nanoseconds.
+	RetryDelay int64 `protobuf:"varint,1,opt,name=retry_delay,json=retryDelay,proto3" json:"retry_delay,omitempty"`
+	// The sender asks to be removed from the shard, which frees its replica's space.
+	RequestsRemoval bool `protobuf:"varint,2,opt,name=requests_removal,json=requestsRemoval,proto3" json:"requests_removal,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *NoSpace) Reset() {
+	*x = NoSpace{}
+	mi := &file_internal_wire_consensus_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NoSpace) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NoSpace) ProtoMessage() {}
+
+func (x *NoSpace) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_consensus_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NoSpace.ProtoReflect.Descriptor instead.
+func (*NoSpace) Descriptor() ([]byte, []int) {
+	return file_internal_wire_consensus_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *NoSpace) GetRetryDelay() int64 {
+	if x != nil {
+		return x.RetryDelay
+	}
+	return 0
+}
+
+func (x *NoSpace) GetRequestsRemoval() bool {
+	if x != nil {
+		return x.RequestsRemoval
+	}
+	return false
+}
+
 // RecoveryQuery asks what the sender may have forgotten (R2).
 type RecoveryQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -594,7 +657,7 @@ type RecoveryQuery struct {
 
 func (x *RecoveryQuery) Reset() {
 	*x = RecoveryQuery{}
-	mi := &file_internal_wire_consensus_proto_msgTypes[9]
+	mi := &file_internal_wire_consensus_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -606,7 +669,7 @@ func (x *RecoveryQuery) String() string {
 func (*RecoveryQuery) ProtoMessage() {}
 
 func (x *RecoveryQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_consensus_proto_msgTypes[9]
+	mi := &file_internal_wire_consensus_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -619,7 +682,7 @@ func (x *RecoveryQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryQuery.ProtoReflect.Descriptor instead.
 func (*RecoveryQuery) Descriptor() ([]byte, []int) {
-	return file_internal_wire_consensus_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_consensus_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RecoveryQuery) GetBootId() uint64 {
@@ -660,7 +723,7 @@ type RecoveryAnswer struct {
 
 func (x *RecoveryAnswer) Reset() {
 	*x = RecoveryAnswer{}
-	mi := &file_internal_wire_consensus_proto_msgTypes[10]
+	mi := &file_internal_wire_consensus_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -672,7 +735,7 @@ func (x *RecoveryAnswer) String() string {
 func (*RecoveryAnswer) ProtoMessage() {}
 
 func (x *RecoveryAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_consensus_proto_msgTypes[10]
+	mi := &file_internal_wire_consensus_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -685,7 +748,7 @@ func (x *RecoveryAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryAnswer.ProtoReflect.Descriptor instead.
 func (*RecoveryAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_consensus_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_consensus_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RecoveryAnswer) GetQuery() *RecoveryQuery {
@@ -761,7 +824,7 @@ type RolledBack struct {
 
 func (x *RolledBack) Reset() {
 	*x = RolledBack{}
-	mi := &file_internal_wire_consensus_proto_msgTypes[11]
+	mi := &file_internal_wire_consensus_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -773,7 +836,7 @@ func (x *RolledBack) String() string {
 func (*RolledBack) ProtoMessage() {}
 
 func (x *RolledBack) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_consensus_proto_msgTypes[11]
+	mi := &file_internal_wire_consensus_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -786,7 +849,7 @@ func (x *RolledBack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RolledBack.ProtoReflect.Descriptor instead.
 func (*RolledBack) Descriptor() ([]byte, []int) {
-	return file_internal_wire_consensus_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_consensus_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RolledBack) GetBootId() uint64 {
@@ -800,7 +863,7 @@ var File_internal_wire_consensus_proto protoreflect.FileDescriptor
 
 const file_internal_wire_consensus_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/wire/consensus.proto\x12\x16driftproof.internal.v1\x1a\x19internal/wire/shard.proto\"\x9f\x06\n" +
+	"\x1dinternal/wire/consensus.proto\x12\x16driftproof.internal.v1\x1a\x19internal/wire/shard.proto\"\xdb\x06\n" +
 	"\x0eReplicaMessage\x12&\n" +
 	"\x0ffrom_replica_id\x18\x01 \x01(\x04R\rfromReplicaId\x12\"\n" +
 	"\rto_replica_id\x18\x02 \x01(\x04R\vtoReplicaId\x120\n" +
@@ -816,7 +879,8 @@ const file_internal_wire_consensus_proto_rawDesc = "" +
 	"\x0erecovery_query\x18\v \x01(\v2%.driftproof.internal.v1.RecoveryQueryR\rrecoveryQuery\x12O\n" +
 	"\x0frecovery_answer\x18\f \x01(\v2&.driftproof.internal.v1.RecoveryAnswerR\x0erecoveryAnswer\x12C\n" +
 	"\vrolled_back\x18\r \x01(\v2\".driftproof.internal.v1.RolledBackR\n" +
-	"rolledBack\"0\n" +
+	"rolledBack\x12:\n" +
+	"\bno_space\x18\x14 \x01(\v2\x1f.driftproof.internal.v1.NoSpaceR\anoSpace\"0\n" +
 	"\x04Vote\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05floor\x18\x02 \x01(\x06R\x05floor\"=\n" +
@@ -843,7 +907,11 @@ const file_internal_wire_consensus_proto_rawDesc = "" +
 	"senderTerm\x125\n" +
 	"\x05entry\x18\x02 \x01(\v2\x1f.driftproof.internal.v1.EntryIDR\x05entry\"\t\n" +
 	"\aRemoved\"\x11\n" +
-	"\x0fSnapshotRequest\"F\n" +
+	"\x0fSnapshotRequest\"U\n" +
+	"\aNoSpace\x12\x1f\n" +
+	"\vretry_delay\x18\x01 \x01(\x03R\n" +
+	"retryDelay\x12)\n" +
+	"\x10requests_removal\x18\x02 \x01(\bR\x0frequestsRemoval\"F\n" +
 	"\rRecoveryQuery\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x1c\n" +
 	"\tmonotonic\x18\x02 \x01(\x03R\tmonotonic\"\x88\x03\n" +
@@ -874,7 +942,7 @@ func file_internal_wire_consensus_proto_rawDescGZIP() []byte {
 	return file_internal_wire_consensus_proto_rawDescData
 }
 
-var file_internal_wire_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_wire_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_wire_consensus_proto_goTypes = []any{
 	(*ReplicaMessage)(nil),  // 0: driftproof.internal.v1.ReplicaMessage
 	(*Vote)(nil),            // 1: driftproof.internal.v1.Vote
@@ -885,11 +953,12 @@ var file_internal_wire_consensus_proto_goTypes = []any{
 	(*Committed)(nil),       // 6: driftproof.internal.v1.Committed
 	(*Removed)(nil),         // 7: driftproof.internal.v1.Removed
 	(*SnapshotRequest)(nil), // 8: driftproof.internal.v1.SnapshotRequest
-	(*RecoveryQuery)(nil),   // 9: driftproof.internal.v1.RecoveryQuery
-	(*RecoveryAnswer)(nil),  // 10: driftproof.internal.v1.RecoveryAnswer
-	(*RolledBack)(nil),      // 11: driftproof.internal.v1.RolledBack
-	(*EntryID)(nil),         // 12: driftproof.internal.v1.EntryID
-	(*Descriptor)(nil),      // 13: driftproof.internal.v1.Descriptor
+	(*NoSpace)(nil),         // 9: driftproof.internal.v1.NoSpace
+	(*RecoveryQuery)(nil),   // 10: driftproof.internal.v1.RecoveryQuery
+	(*RecoveryAnswer)(nil),  // 11: driftproof.internal.v1.RecoveryAnswer
+	(*RolledBack)(nil),      // 12: driftproof.internal.v1.RolledBack
+	(*EntryID)(nil),         // 13: driftproof.internal.v1.EntryID
+	(*Descriptor)(nil),      // 14: driftproof.internal.v1.Descriptor
 }
 var file_internal_wire_consensus_proto_depIdxs = []int32{
 	1,  // 0: driftproof.internal.v1.ReplicaMessage.vote:type_name -> driftproof.internal.v1.Vote
@@ -900,18 +969,19 @@ var file_internal_wire_consensus_proto_depIdxs = []int32{
 	6,  // 5: driftproof.internal.v1.ReplicaMessage.committed:type_name -> driftproof.internal.v1.Committed
 	7,  // 6: driftproof.internal.v1.ReplicaMessage.removed:type_name -> driftproof.internal.v1.Removed
 	8,  // 7: driftproof.internal.v1.ReplicaMessage.snapshot_request:type_name -> driftproof.internal.v1.SnapshotRequest
-	9,  // 8: driftproof.internal.v1.ReplicaMessage.recovery_query:type_name -> driftproof.internal.v1.RecoveryQuery
-	10, // 9: driftproof.internal.v1.ReplicaMessage.recovery_answer:type_name -> driftproof.internal.v1.RecoveryAnswer
-	11, // 10: driftproof.internal.v1.ReplicaMessage.rolled_back:type_name -> driftproof.internal.v1.RolledBack
-	12, // 11: driftproof.internal.v1.Committed.entry:type_name -> driftproof.internal.v1.EntryID
-	9,  // 12: driftproof.internal.v1.RecoveryAnswer.query:type_name -> driftproof.internal.v1.RecoveryQuery
-	12, // 13: driftproof.internal.v1.RecoveryAnswer.last_entry:type_name -> driftproof.internal.v1.EntryID
-	13, // 14: driftproof.internal.v1.RecoveryAnswer.shard:type_name -> driftproof.internal.v1.Descriptor
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	10, // 8: driftproof.internal.v1.ReplicaMessage.recovery_query:type_name -> driftproof.internal.v1.RecoveryQuery
+	11, // 9: driftproof.internal.v1.ReplicaMessage.recovery_answer:type_name -> driftproof.internal.v1.RecoveryAnswer
+	12, // 10: driftproof.internal.v1.ReplicaMessage.rolled_back:type_name -> driftproof.internal.v1.RolledBack
+	9,  // 11: driftproof.internal.v1.ReplicaMessage.no_space:type_name -> driftproof.internal.v1.NoSpace
+	13, // 12: driftproof.internal.v1.Committed.entry:type_name -> driftproof.internal.v1.EntryID
+	10, // 13: driftproof.internal.v1.RecoveryAnswer.query:type_name -> driftproof.internal.v1.RecoveryQuery
+	13, // 14: driftproof.internal.v1.RecoveryAnswer.last_entry:type_name -> driftproof.internal.v1.EntryID
+	14, // 15: driftproof.internal.v1.RecoveryAnswer.shard:type_name -> driftproof.internal.v1.Descriptor
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_consensus_proto_init() }
@@ -926,7 +996,7 @@ func file_internal_wire_consensus_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_consensus_proto_rawDesc), len(file_internal_wire_consensus_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -440,8 +440,10 @@ type SnapshotHeader struct {
 	Holds []*Hold `protobuf:"bytes,20,rep,name=holds,proto3" json:"holds,omitempty"`
 	// A shard that the receiver must hold first, or 0.
 	RequiredShardId uint64 `protobuf:"varint,40,opt,name=required_shard_id,json=requiredShardId,proto3" json:"required_shard_id,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The sender knows no majority without the receiver.
+	IsNeededForQuorum bool `protobuf:"varint,41,opt,name=is_needed_for_quorum,json=isNeededForQuorum,proto3" json:"is_needed_for_quorum,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SnapshotHeader) Reset() {
@@ -521,6 +523,13 @@ func (x *SnapshotHeader) GetRequiredShardId() uint64 {
 		return x.RequiredShardId
 	}
 	return 0
+}
+
+func (x *SnapshotHeader) GetIsNeededForQuorum() bool {
+	if x != nil {
+		return x.IsNeededForQuorum
+	}
+	return false
 }
 
 // SnapshotPart is one call of a transfer. The first has a header; the last returns once the snapshot is durable.
@@ -756,7 +765,7 @@ const file_internal_wire_store_proto_rawDesc = "" +
 	"\x04runs\x18\x03 \x03(\v2\x1b.driftproof.internal.v1.RunR\x04runs\x12@\n" +
 	"\n" +
 	"allow_list\x18\x05 \x01(\v2!.driftproof.internal.v1.AllowListR\tallowList\x12#\n" +
-	"\rtombstone_sum\x18\x06 \x01(\x04R\ftombstoneSumJ\x04\b\x04\x10\x05J\x04\b\a\x10\b\"\xc1\x02\n" +
+	"\rtombstone_sum\x18\x06 \x01(\x04R\ftombstoneSumJ\x04\b\x04\x10\x05J\x04\b\a\x10\b\"\xf2\x02\n" +
 	"\x0eSnapshotHeader\x128\n" +
 	"\x05state\x18\x01 \x01(\v2\".driftproof.internal.v1.ShardStateR\x05state\x125\n" +
 	"\x06fences\x18\x02 \x03(\v2\x1d.driftproof.internal.v1.FenceR\x06fences\x12&\n" +
@@ -764,7 +773,8 @@ const file_internal_wire_store_proto_rawDesc = "" +
 	"\rto_replica_id\x18\x04 \x01(\x04R\vtoReplicaId\x12\x12\n" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x122\n" +
 	"\x05holds\x18\x14 \x03(\v2\x1c.driftproof.internal.v1.HoldR\x05holds\x12*\n" +
-	"\x11required_shard_id\x18( \x01(\x04R\x0frequiredShardId\"\xbd\x01\n" +
+	"\x11required_shard_id\x18( \x01(\x04R\x0frequiredShardId\x12/\n" +
+	"\x14is_needed_for_quorum\x18) \x01(\bR\x11isNeededForQuorum\"\xbd\x01\n" +
 	"\fSnapshotPart\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x06R\n" +
 	"transferId\x12\x1d\n" +

@@ -157,6 +157,7 @@ func (m *SnapshotHeader) CloneVT() *SnapshotHeader {
 	r.ToReplicaId = m.ToReplicaId
 	r.Term = m.Term
 	r.RequiredShardId = m.RequiredShardId
+	r.IsNeededForQuorum = m.IsNeededForQuorum
 	if rhs := m.Fences; rhs != nil {
 		tmpContainer := make([]*Fence, len(rhs))
 		for k, v := range rhs {
@@ -688,6 +689,18 @@ func (m *SnapshotHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsNeededForQuorum {
+		i--
+		if m.IsNeededForQuorum {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.RequiredShardId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequiredShardId))
 		i--
@@ -1028,6 +1041,9 @@ func (m *SnapshotHeader) SizeVT() (n int) {
 	}
 	if m.RequiredShardId != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RequiredShardId))
+	}
+	if m.IsNeededForQuorum {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2303,6 +2319,26 @@ func (m *SnapshotHeader) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsNeededForQuorum", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsNeededForQuorum = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3735,6 +3771,26 @@ func (m *SnapshotHeader) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsNeededForQuorum", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsNeededForQuorum = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -69,7 +69,7 @@ type Config struct {
 	Logger  *slog.Logger
 	// MaxClockSkew is the store's bound, which the controller compares between nodes.
 	MaxClockSkew time.Duration
-	// IsDiskFull reports whether the node refuses puts for lack of space.
+	// IsDiskFull reports whether the node's free space is below its reserve.
 	IsDiskFull func() bool
 	// ReadCPUTime returns the CPU time of the process and of all work on its cores, divided by their number.
 	ReadCPUTime func() (processTime, busyTime time.Duration)

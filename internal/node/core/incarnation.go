@@ -134,14 +134,9 @@ func (c *incarnation) open() (err error) {
 		Members:           c.node.member,
 		Controller:        c.node.router,
 		VersionGate:       c.node.GetVersionGate(),
-		IsDiskFull:        c.node.isDiskFull.Load,
-		GetDiskHeadroom:   func() uint64 { return c.node.space.Load().HeadroomBytes() },
-		GetDiskSpace: func() (uint64, uint64) {
-			space := c.node.space.Load()
-			return space.AvailableBytes, space.ReserveBytes()
-		},
-		Logger:  c.logger,
-		OnFatal: c.tasks.fail,
+		Space:             c.node.space,
+		Logger:            c.logger,
+		OnFatal:           c.tasks.fail,
 	})
 	if err != nil {
 		return err
@@ -176,8 +171,7 @@ func (c *incarnation) openStorage() (err error) {
 func (c *incarnation) makeEngineOptions() mvcc.Options {
 	options := c.node.config.Engine
 	options.FS, options.Logger, options.OnFatal = c.node.config.FS, c.logger, c.tasks.fail
-	options.Abort = c.node.config.Abort
-	options.IsDiskFull, options.GetReserveBytes = c.node.isDiskFull.Load, func() uint64 { return c.node.space.Load().ReserveBytes() }
+	options.Abort, options.Space = c.node.config.Abort, c.node.space
 	return options
 }
 
@@ -224,7 +218,7 @@ func (c *incarnation) startControl() {
 		Store:              c.store,
 		Engine:             c.engine,
 		MaxClockSkew:       config.MaxClockSkew,
-		IsDiskFull:         c.node.isDiskFull.Load,
+		IsDiskFull:         c.node.space.IsFull,
 		ReadCPUTime:        config.ReadCPUTime,
 		Runtime:            config.Runtime,
 		Logger:             c.logger,

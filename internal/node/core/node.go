@@ -26,12 +26,11 @@ import (
 	"github.com/driftproof/driftproof/internal/replica/consensus"
 	"github.com/driftproof/driftproof/internal/replica/store"
 	"github.com/driftproof/driftproof/internal/storage/datadir"
+	"github.com/driftproof/driftproof/internal/storage/diskspace"
 	"github.com/driftproof/driftproof/internal/storage/mvcc"
 	"github.com/driftproof/driftproof/internal/storage/raftlog"
 	"github.com/driftproof/driftproof/internal/wire"
 )
-
-const diskPollInterval = 250 * time.Millisecond
 
 // Network carries one identity's traffic to its peers: the methods of transport.Transport.
 type Network interface {
@@ -123,9 +122,8 @@ type Node struct {
 	member    *membership.Member
 
 	// current is nil unless the store is open.
-	current    atomic.Pointer[incarnation]
-	isDiskFull atomic.Bool
-	space      atomic.Pointer[datadir.Space]
+	current atomic.Pointer[incarnation]
+	space   *diskspace.Allocator
 
 	// controllerContactAt is the time of the controller's last answer, or nil.
 	controllerContactAt atomic.Pointer[time.Time]
@@ -152,8 +150,8 @@ func Open(config Config) (*Node, error) {
 	n := &Node{
 		config:    config,
 		directory: directory,
+		space:     diskspace.New(config.FS, config.DataDirectory),
 	}
-	n.space.Store(&datadir.Space{})
 	n.declarations.restore(directory.GetReservations(), directory.Identity().NodeId, config.Runtime.Now())
 	n.router = router.New(router.Config{Caller: memberCaller{n}, Runtime: config.Runtime, Seeds: config.Seeds, Zone: config.Zone})
 	n.member = membership.New(membership.Config{
@@ -285,22 +283,21 @@ func (n *Node) needsSeedsToGrow() bool {
 	return n.member.IsStandalone() && identity.NodeId < 3 && len(identity.Plan.GetNodes()) < 3
 }
 
-// monitorDisk keeps isDiskFull current (S6).
+// monitorDisk samples the free space (S6).
 func (n *Node) monitorDisk(ctx context.Context) error {
 	for {
-		space, err := n.directory.ReadSpace()
-		if err != nil {
+		wasFull := n.space.IsFull()
+		if err := n.space.Sample(); err != nil {
 			return fmt.Errorf("read the free space of %s: %w", n.config.DataDirectory, err)
 		}
-		n.space.Store(&space)
-		if isFull := space.IsFull(n.isDiskFull.Load()); n.isDiskFull.Swap(isFull) != isFull {
-			message := "the disk has space again: accepting puts"
-			if isFull {
-				message = "the disk is nearly full: refusing puts"
+		if usage := n.space.GetUsage(); n.space.IsFull() != wasFull {
+			message := "the disk is nearly full"
+			if wasFull {
+				message = "the disk has space again"
 			}
-			n.config.Logger.Warn(message, "available_bytes", space.AvailableBytes, "reserve_bytes", space.ReserveBytes())
+			n.config.Logger.Warn(message, "available_bytes", usage.AvailableBytes, "reserve_bytes", usage.ReserveBytes())
 		}
-		if err := n.config.Runtime.WaitForTick(ctx, diskPollInterval); err != nil {
+		if err := n.config.Runtime.WaitForTick(ctx, diskspace.SampleInterval); err != nil {
 			return err
 		}
 	}

@@ -5,15 +5,15 @@ import (
 
 	"github.com/driftproof/driftproof/internal/base/hlc"
 	"github.com/driftproof/driftproof/internal/replica/store"
-	"github.com/driftproof/driftproof/internal/storage/datadir"
+	"github.com/driftproof/driftproof/internal/storage/diskspace"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// Stats is a sample of a node's state. All but Space and IsDiskFull are zero while the store is not
+// Stats is a sample of a node's state. All but Usage and IsDiskFull are zero while the store is not
 // open, and the counters restart with each node ID.
 type Stats struct {
 	store.Stats
-	datadir.Space
+	diskspace.Usage
 	IsDiskFull bool
 
 	IsReady                   bool
@@ -39,7 +39,7 @@ type Stats struct {
 
 // ReadStats returns the present values.
 func (n *Node) ReadStats() Stats {
-	stats := Stats{Space: *n.space.Load(), IsDiskFull: n.isDiskFull.Load()}
+	stats := Stats{Usage: n.space.GetUsage(), IsDiskFull: n.space.IsFull()}
 	if current := n.current.Load(); current != nil {
 		current.tasks.group.Run(func() { current.fillStats(&stats) })
 	}
@@ -47,7 +47,7 @@ func (n *Node) ReadStats() Stats {
 }
 
 func (n *Node) encodeDiskSpace() *wire.DiskSpace {
-	space := n.space.Load()
+	space := n.space.GetUsage()
 	return &wire.DiskSpace{AvailableBytes: space.AvailableBytes, TotalBytes: space.TotalBytes}
 }
 

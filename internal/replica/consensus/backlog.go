@@ -4,6 +4,9 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // MaxBacklogBytes is the most that one response of a follower can make a leader send.
@@ -20,9 +23,30 @@ func (m *Member) FindBacklog(response *raftpb.Message) (index uint64, isFound bo
 		return response.GetRejectHint(), true
 	}
 	m.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if id == response.GetFrom() && progress.State == tracker.StateProbe {
+		switch {
+		case id != response.GetFrom():
+		case progress.State == tracker.StateProbe:
 			index, isFound = max(progress.Next-1, response.GetIndex()), true
+		case progress.State == tracker.StateSnapshot && response.GetIndex() > progress.Match:
+			// The follower has acknowledged a snapshot before its sender has reported the end of the transfer.
+			index, isFound = response.GetIndex(), true
 		}
 	})
 	return index, isFound
+}
+
+// HasQuorumWithSpace reports whether the voters other than excluded, which may be 0, have a majority that can sync and is not full (S11).
+func (p *peers) HasQuorumWithSpace(excluded keyspace.ReplicaID) bool {
+	return p.state.Shard.HasQuorum(func(member *wire.Replica) bool {
+		return member.ID() != excluded && p.CanSync(member) && !p.IsDiskFull(member)
+	})
+}
+
+// IsDiskFull reports whether member is on a live node that is in its reserve.
+func (p *peers) IsDiskFull(member *wire.Replica) bool {
+	if member.ID() == p.id {
+		return p.host.Conditions().IsDiskFull
+	}
+	peer := p.getPeer(member.Node())
+	return peer.DiskFull && peer.IsAlive()
 }

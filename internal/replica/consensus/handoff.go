@@ -28,7 +28,7 @@ func (l *Leader) isEligibleSuccessor(member *wire.Replica, progress tracker.Prog
 	return peer.IsAlive() && !peer.DiskSlow && !peer.ClockUnhealthy && !peer.IsDraining
 }
 
-// chooseSuccessor returns the eligible voter with the longest log whose node is degraded or is not, or nil.
+// chooseSuccessor returns the eligible voter with the longest log whose node is degraded or full, or is neither, or nil.
 func (l *Leader) chooseSuccessor(isDegraded bool) *wire.Replica {
 	var best *wire.Replica
 	var bestMatch uint64
@@ -36,7 +36,7 @@ func (l *Leader) chooseSuccessor(isDegraded bool) *wire.Replica {
 		// Logs that are nearly complete count as equal, and are decided at random, which spreads a node's leaderships.
 		match := min(progress.Match+maxPromotionLag, l.member.state.AppliedIndex)
 		isBetter := match > bestMatch || (match == bestMatch && l.member.host.RandomDuration(2) == 0)
-		if l.isEligibleSuccessor(member, progress) && l.member.getPeer(member.Node()).IsDegraded == isDegraded && isBetter {
+		if peer := l.member.getPeer(member.Node()); l.isEligibleSuccessor(member, progress) && (peer.IsDegraded || peer.DiskFull) == isDegraded && isBetter {
 			best, bestMatch = member, match
 		}
 	})

@@ -146,6 +146,7 @@ func (l *Leader) Tick() bool {
 	case conditions.IsDraining:
 		l.HandOverIfPossible("its node is stopping")
 	case conditions.IsDegraded && l.tryHandoff(l.chooseSuccessor(false), "its node is slower than its peers"):
+	case conditions.IsDiskFull && l.member.HasQuorumWithSpace(0) && l.tryHandoff(l.chooseSuccessor(false), "its disk is full"):
 	default:
 		return true
 	}

@@ -15,7 +15,7 @@ func (r *Replica) proposeWrites() {
 	for len(l.writes) > 0 && l.hasCapacity() && !r.isPaused() {
 		l.promoteLightTenants()
 		p := &proposal{}
-		isDiskFull := r.isAnyDiskFull()
+		spaceCode := r.checkSpace()
 		count := 0
 		for _, call := range l.writes {
 			// A split has an entry of its own, which a rebuild can omit without losing a write (S8).
@@ -24,7 +24,7 @@ func (r *Replica) proposeWrites() {
 				break
 			}
 			count++
-			if err := r.evaluate(call, p, isDiskFull); err != nil {
+			if err := r.evaluate(call, p, spaceCode); err != nil {
 				call.Finish(wire.ErrorResponse(err))
 				r.host.Fail(err)
 			}
@@ -56,7 +56,7 @@ func (l *leadership) promoteLightTenants() {
 }
 
 // evaluate adds call's effect and result to p, or blocks or refuses it. An error is the engine's.
-func (r *Replica) evaluate(call *Call, p *proposal, isDiskFull bool) error {
+func (r *Replica) evaluate(call *Call, p *proposal, spaceCode wire.Code) error {
 	l, request := r.leader, call.Request
 	switch {
 	case !r.holdsKey(call):
@@ -88,7 +88,7 @@ func (r *Replica) evaluate(call *Call, p *proposal, isDiskFull bool) error {
 	case wire.Operation_OPERATION_FENCE:
 		r.evaluateFence(call, p, timestamp)
 	default:
-		return r.evaluateWrite(call, p, timestamp, isDiskFull)
+		return r.evaluateWrite(call, p, timestamp, spaceCode)
 	}
 	return nil
 }
@@ -110,7 +110,7 @@ func (r *Replica) evaluateDescriptorChange(call *Call, p *proposal) {
 }
 
 // evaluateWrite checks duplicates, then fences, then the condition (T12).
-func (r *Replica) evaluateWrite(call *Call, p *proposal, timestamp hlc.Timestamp, isDiskFull bool) error {
+func (r *Replica) evaluateWrite(call *Call, p *proposal, timestamp hlc.Timestamp, spaceCode wire.Code) error {
 	l, request := r.leader, call.Request
 	duplicate, err := l.evaluator.answerDuplicate(call)
 	fence := l.evaluator.findFence(call.tenant())
@@ -131,9 +131,8 @@ func (r *Replica) evaluateWrite(call *Call, p *proposal, timestamp hlc.Timestamp
 	case fence != nil:
 		p.addResult(call, describeFence(fence))
 		return nil
-	case isDiskFull && measurePuts(request) > 0 && call.tenant() != keyspace.CatalogTenant:
-		call.Finish(wire.Refusef(wire.Code_CODE_DISK_FULL,
-			"the disk of a replica of shard %d is nearly full; reads and deletes still work", r.state.Shard.ShardId))
+	case spaceCode != wire.Code_CODE_OK && measurePuts(request) > 0 && call.tenant() != keyspace.CatalogTenant:
+		call.Finish(wire.Refusef(spaceCode, "shard %d needs a replica whose disk is nearly full; reads and deletes still work", r.state.Shard.ShardId))
 		return nil
 	case call.tenant().HasGroups() && !l.admitToGroup(call, timestamp):
 		return nil
@@ -188,16 +187,4 @@ func describeFence(fence *wire.Fence) *wire.Response {
 	response := wire.Refusef(wire.Code_CODE_TENANT_NOT_FOUND, "the tenant with ID %d has been deleted", fence.TenantId)
 	response.Timestamp = fence.Timestamp
 	return response
-}
-
-// isAnyDiskFull includes live followers, which would otherwise be filled until they stop.
-func (r *Replica) isAnyDiskFull() bool {
-	conditions := r.host.Conditions()
-	return conditions.IsDiskFull || slices.ContainsFunc(r.state.Shard.Replicas, func(member *wire.Replica) bool {
-		if member.ID() == r.Member.ID() || !member.IsVoter() {
-			return false
-		}
-		peer := conditions.Peers.GetPeer(member.Node())
-		return peer.DiskFull && peer.IsAlive()
-	})
 }

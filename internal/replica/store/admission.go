@@ -43,7 +43,6 @@ type admission struct {
 	saturationScore int
 
 	rateLimiter rateLimiter
-	backlogs    backlogBudget
 }
 
 func measureRequest(request *wire.Request) int64 {

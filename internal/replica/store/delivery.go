@@ -40,7 +40,7 @@ func (w *worker) deliver(received envelope) {
 		// A node holds one replica of a shard, so a newer one means that this one was removed.
 		slot.replica.Member.MarkRemoved()
 		w.activate(slot)
-	case !isAbsent && w.admitResponse(slot, received) && w.admitBacklog(slot, received):
+	case !isAbsent && w.controlFlow(slot, received):
 		// A leader's heartbeat commits only entries that this replica has acknowledged.
 		// safeguard: R2-forgotten-acknowledgement
 		if lastIndex, _ := slot.log.LastIndex(); message.Raft.GetType() == raftpb.MsgHeartbeat && message.Raft.GetCommit() > lastIndex {
@@ -51,6 +51,27 @@ func (w *worker) deliver(received envelope) {
 		slot.replica.Member.Step(received.node, message)
 		w.activate(slot)
 	}
+}
+
+// controlFlow reports whether the replica in slot should see received, as far as memory and disk space are concerned.
+func (w *worker) controlFlow(slot *slot, received envelope) bool {
+	s, message := w.store, received.message
+	if refusal := message.Control.GetNoSpace(); refusal != nil {
+		s.backlogs.pauseFollower(received.node, slot.id, time.Duration(refusal.RetryDelay), w.conditions.Now.Monotonic)
+		if refusal.RequestsRemoval {
+			slot.replica.RemoveFullVoter(message.From())
+			w.activate(slot)
+		}
+		return false
+	}
+	if len(message.Raft.GetEntries()) == 0 {
+		return s.backlogs.admitResponse(slot, received, &w.conditions)
+	}
+	isAdmitted, refusal := s.spaceGuard.admitAppend(slot, received)
+	if refusal != nil {
+		w.SendMessage(received.node, slot.id, message.MakeReply(&wire.ReplicaMessage{NoSpace: refusal}))
+	}
+	return isAdmitted
 }
 
 // deliverEarly keeps a message for a replica that a split is about to create, or asks for a snapshot if none does.

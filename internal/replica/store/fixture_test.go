@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftproof/driftproof/internal/base/clusterversion"
 	"github.com/driftproof/driftproof/internal/base/hlc"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/base/task"
@@ -20,6 +21,7 @@ import (
 	"github.com/driftproof/driftproof/internal/replica/consensus"
 	"github.com/driftproof/driftproof/internal/replica/lease"
 	"github.com/driftproof/driftproof/internal/storage/bootmemory"
+	"github.com/driftproof/driftproof/internal/storage/diskspace"
 	"github.com/driftproof/driftproof/internal/storage/mvcc"
 	"github.com/driftproof/driftproof/internal/storage/raftlog"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -67,9 +69,10 @@ func runWithEngineFS(t *testing.T, engineFS vfs.FS, test func(*storeFixture)) {
 		require.NoError(t, Bootstrap(engine, 1, []*wire.Descriptor{descriptor}))
 		f.config = Config{
 			Node: 1, Engine: engine, Log: log, Runtime: task.System{}, Network: f, Members: f, Controller: f, Logger: logger,
-			GetDiskHeadroom: func() uint64 { return 1 << 40 },
-			GetDiskSpace:    func() (uint64, uint64) { return 0, 0 },
-			WorkerCount:     1, MaxClockSkew: time.Second, GCInterval: time.Second, IsIdentityNew: true, IsDiskFull: func() bool { return false },
+			WorkerCount: 1, MaxClockSkew: time.Second, GCInterval: time.Second, IsIdentityNew: true, Space: diskspace.New(engineFS, ""),
+			VersionGate: func() clusterversion.State {
+				return clusterversion.State{Required: clusterversion.Extended, Active: clusterversion.Extended}
+			},
 			BootMemory: bootmemory.NewFile(errorfs.Wrap(vfs.NewMem(), &f.bootMemoryFault), "", "token"), OnFatal: f.recordFailure,
 			Clock: clustertime.New(clustertime.Config{
 				Self: 1, Source: f, MaxClockSkew: time.Second, MaxCeilingLead: time.Minute, DrawSeed: task.System{}.Uint64,

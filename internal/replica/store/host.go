@@ -30,7 +30,7 @@ func (s *Store) readConditions() consensus.Conditions {
 		IsDiskStalled:  s.syncer.getSyncAge(now) > diskStallTimeout,
 		IsDegraded:     s.health.getStatus().IsDegraded(),
 		IsDraining:     s.isDraining.Load(),
-		IsDiskFull:     s.config.IsDiskFull(),
+		IsDiskFull:     s.config.Space.IsFull(),
 		Checkpoint:     s.checkpointer.inherited.Load(),
 	}
 }
@@ -42,12 +42,13 @@ func (w *worker) RandomDuration(limit time.Duration) time.Duration {
 }
 
 func (w *worker) SendMessage(to keyspace.NodeID, id keyspace.ShardID, message consensus.Message) {
-	w.markBlockingBacklog(to, id, message.Raft)
+	w.markNeededAppend(to, id, message.Raft)
 	w.outbox.add(envelope{node: to, shard: id, message: message})
 }
 
 func (w *worker) SendSnapshot(from *shard.Replica, to *wire.Replica) {
-	w.afterCommit = append(w.afterCommit, func() { w.store.startSnapshot(from, to) })
+	isNeeded := !from.Member.HasQuorumWithSpace(to.ID())
+	w.afterCommit = append(w.afterCommit, func() { w.store.sender.startSnapshot(from, to, isNeeded) })
 }
 
 func (w *worker) Batch() *mvcc.Batch {

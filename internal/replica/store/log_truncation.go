@@ -2,10 +2,12 @@ package store
 
 import (
 	"maps"
+	"math"
 	"sync/atomic"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/storage/diskspace"
 	"github.com/driftproof/driftproof/internal/storage/mvcc"
 	"github.com/driftproof/driftproof/internal/storage/raftlog"
 )
@@ -14,6 +16,8 @@ const (
 	defaultLogKeepBytes = 16 << 20
 	// logRetainFactor times keepBytes is the log size up to which slow followers block truncation.
 	logRetainFactor = 64
+	// That size is at most 1/logSpaceDivisor of the space for optional work.
+	logSpaceDivisor = 4
 	// A replica whose entries are gone needs a copy of its shard, so the log that is worth keeping grows with the data.
 	// It is 1/keepDivisor of that, up to half of what slow followers can hold. See journal/measurements/fleet-peak.md.
 	keepDivisor = 32
@@ -26,6 +30,7 @@ type logTruncator struct {
 	log       *raftlog.Log
 	engine    *mvcc.Engine
 	registry  *registry
+	space     *diskspace.Allocator
 	keepBytes int64
 	// dataBytes is the engine's size at the last call of scheduleTruncation.
 	dataBytes atomic.Int64
@@ -60,8 +65,11 @@ func (t *logTruncator) truncateIfDue() error {
 	if durableIndexes == nil {
 		return nil
 	}
-	waitsForFollowers := t.log.Size() < logRetainFactor*t.keepBytes
-	keepBytes := logRetainFactor * t.keepBytes / 2 // The followers that are less far behind can still catch up.
+	// The log's own size counts as free, or the limit would fall as the log grows.
+	freeBytes := min(t.space.GetUsage().GetFreeBytes(diskspace.Optional), math.MaxInt64/2)
+	maxBytes := min(logRetainFactor*t.keepBytes, max((int64(freeBytes)+t.log.Size())/logSpaceDivisor, 2*t.keepBytes))
+	waitsForFollowers := t.log.Size() < maxBytes
+	keepBytes := maxBytes / 2 // The followers that are less far behind can still catch up.
 	if waitsForFollowers {
 		keepBytes = min(max(t.dataBytes.Load()/keepDivisor, t.keepBytes), keepBytes)
 	}

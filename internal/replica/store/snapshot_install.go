@@ -26,8 +26,8 @@ type installation struct {
 //
 // Raft never sees the snapshot. It gets an empty append after the snapshot's
 // last entry instead, which it acknowledges once the realigned log is durable (S5).
-func (s *Store) installSnapshot(from keyspace.NodeID, boot lease.BootID, t *transfer) error {
-	header, state := t.header, t.header.State
+func (r *snapshotReceiver) installSnapshot(from keyspace.NodeID, boot lease.BootID, t *transfer) error {
+	s, header, state := r.store, t.header, t.header.State
 	w, to := s.findWorker(state.Shard.ID()), keyspace.ReplicaID(header.ToReplicaId)
 	var plan installation
 	if err := w.runAction(func() (refusal error) {
@@ -37,15 +37,16 @@ func (s *Store) installSnapshot(from keyspace.NodeID, boot lease.BootID, t *tran
 		return err
 	}
 	if plan.slot != nil {
-		if err := s.writeSnapshot(plan, t); !s.check(err) {
+		if err := r.writeSnapshot(plan, t); !s.check(err) {
 			return err
 		}
 		s.counters.snapshotsInstalled.Add(1)
+		s.spaceGuard.removeEndedShortages(state.Shard.ID())
 	}
 	w.post(input{action: func() {
 		if plan.slot != nil {
 			plan.slot.isBusy, plan.slot.early = false, nil
-			s.check(w.openReplica(plan.slot, mvcc.StoredShard{State: state, Fences: header.Fences, Holds: mvcc.DecodeHolds(header.Holds)}))
+			s.check(w.openReplica(plan.slot, makeStoredShard(header)))
 		}
 		if header.Term != 0 {
 			probe := consensus.NewRaftMessage(raftpb.MsgApp, keyspace.ReplicaID(header.FromReplicaId), to, header.Term)
@@ -131,7 +132,8 @@ func (w *worker) reopenWithCommit(slot *slot, state *wire.ShardState, index uint
 	}
 }
 
-func (s *Store) writeSnapshot(plan installation, t *transfer) error {
+func (r *snapshotReceiver) writeSnapshot(plan installation, t *transfer) error {
+	s := r.store
 	if plan.isStateOnly {
 		batch := s.config.Engine.NewBatch()
 		batch.PutState(t.header.State)

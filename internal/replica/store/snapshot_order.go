@@ -15,19 +15,19 @@ import (
 // A member therefore gets the left half first.
 
 // findRequiredNeighbour returns the shard that receiver must hold before it installs state, or 0.
-func (s *Store) findRequiredNeighbour(state *wire.ShardState, receiver keyspace.NodeID) uint64 {
+func (d *snapshotSender) findRequiredNeighbour(state *wire.ShardState, receiver keyspace.NodeID) uint64 {
 	if consensus.HasAppliedEntry(state) {
 		return 0
 	}
-	if left := s.claims.findLeftNeighbour(state.Shard.Span()); left.FindByNode(receiver) != nil {
+	if left := d.store.claims.findLeftNeighbour(state.Shard.Span()); left.FindByNode(receiver) != nil {
 		return left.ShardId
 	}
 	return 0
 }
 
 // checkRequiredNeighbour accepts a neighbour that was destroyed, because a left half changes only after its right half has committed.
-func (s *Store) checkRequiredNeighbour(header *wire.SnapshotHeader) error {
-	id := keyspace.ShardID(header.RequiredShardId)
+func (r *snapshotReceiver) checkRequiredNeighbour(header *wire.SnapshotHeader) error {
+	s, id := r.store, keyspace.ShardID(header.RequiredShardId)
 	// safeguard: S1-left-half-first
 	if held := s.claims.get(id); id == 0 || (held != nil && !held.isReserved) || s.registry.wasDestroyed(id) {
 		return nil

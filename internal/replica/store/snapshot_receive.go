@@ -10,6 +10,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/replica/lease"
+	"github.com/driftproof/driftproof/internal/storage/diskspace"
 	"github.com/driftproof/driftproof/internal/storage/mvcc"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -35,6 +36,7 @@ type transfer struct {
 
 // snapshotReceiver holds transfers between their parts. A task that handles a part owns its transfer meanwhile.
 type snapshotReceiver struct {
+	store     *Store
 	mutex     sync.Mutex
 	transfers []*transfer
 	expired   []expiredTransfer
@@ -43,7 +45,6 @@ type snapshotReceiver struct {
 	// lastChunkAt is the start of the last scheduled chunk, and requestCount the node's count when it was scheduled.
 	lastChunkAt  time.Duration
 	requestCount uint64
-	space        snapshotSpace
 }
 
 // scheduleChunk returns how long a chunk must wait. An idle node takes chunks at full speed, and a busy one spaces them.
@@ -105,44 +106,50 @@ func (s *Store) HandleCall(ctx context.Context, from keyspace.NodeID, payload []
 	}
 	err := errors.New("the node is stopping, or does not admit the sender")
 	if s.admitFrame(from, origin, s.config.Clock.Read()) {
-		s.tasks.Run(func() { err = s.receiveSnapshotPart(from, origin.Boot, &part) })
+		s.tasks.Run(func() { err = s.receiver.receivePart(from, origin.Boot, &part) })
 	}
 	return nil, err
 }
 
-func (s *Store) receiveSnapshotPart(from keyspace.NodeID, boot lease.BootID, part *wire.SnapshotPart) error {
+func (r *snapshotReceiver) receivePart(from keyspace.NodeID, boot lease.BootID, part *wire.SnapshotPart) error {
+	s := r.store
 	if part.Header != nil {
-		s.waitForCompactions()
-		return s.beginTransfer(part.TransferId, part.Header.CloneVT())
+		r.waitForCompactions()
+		return r.beginTransfer(from, part.TransferId, part.Header.CloneVT())
 	}
-	taken, _ := s.receiver.take(func(t *transfer) bool { return t.id == part.TransferId && t.nextPartIndex == part.PartIndex })
+	taken, _ := r.take(func(t *transfer) bool { return t.id == part.TransferId && t.nextPartIndex == part.PartIndex })
 	now := s.ReadMonotonic()
 	if len(taken) == 0 {
-		s.receiver.recordLatePart(part.TransferId, now)
+		r.recordLatePart(part.TransferId, now)
 		return fmt.Errorf("no snapshot transfer expects part %d", part.PartIndex)
 	}
 	t := taken[0]
-	s.receiver.partTimeout.recordPart(now-t.usedAt, now)
+	r.partTimeout.recordPart(now-t.usedAt, now)
 	if part.IsLast {
 		defer t.staged.Abort() // Does nothing after Install.
 		if err := t.staged.Finish(); err != nil {
 			return err
 		}
-		return s.installSnapshot(from, boot, t)
+		return r.installSnapshot(from, boot, t)
 	}
-	if delay := s.receiver.scheduleChunk(s.config.Clock.Read().Monotonic, s.counters.requests.Load(), len(s.workers)); delay > 0 {
+	if delay := r.scheduleChunk(s.config.Clock.Read().Monotonic, s.counters.requests.Load(), len(s.workers)); delay > 0 {
 		_ = s.config.Runtime.Sleep(s.ctx, delay) // A stopping store aborts the transfer.
 	}
-	if err := s.writeSnapshotChunk(t, part.Chunk); err != nil {
+	if err := t.staged.Write(part.Chunk); err != nil {
 		return err
 	}
+	if !s.spaceGuard.admitSnapshot(from, t.header, t.staged.GetStagedBytes()) {
+		t.staged.Abort()
+		return fmt.Errorf("node %d cannot stage shard %d: %w", s.config.Node, t.header.State.Shard.ShardId, diskspace.ErrNoSpace)
+	}
 	t.nextPartIndex, t.usedAt = t.nextPartIndex+1, s.config.Clock.Read().Monotonic
-	s.receiver.put(t)
+	r.put(t)
 	return nil
 }
 
 // waitForCompactions delays a transfer, because each installation deepens level 0, however small its shard is.
-func (s *Store) waitForCompactions() {
+func (r *snapshotReceiver) waitForCompactions() {
+	s := r.store
 	for deadline := s.ReadMonotonic() + maxCompactionWait; s.config.Engine.IsNearWriteStall() && s.ReadMonotonic() < deadline; {
 		if s.config.Runtime.Sleep(s.ctx, snapshotRetryDelay) != nil {
 			return
@@ -150,25 +157,33 @@ func (s *Store) waitForCompactions() {
 	}
 }
 
-func (s *Store) beginTransfer(id uint64, header *wire.SnapshotHeader) error {
-	descriptor := header.GetState().GetShard()
+func (r *snapshotReceiver) beginTransfer(from keyspace.NodeID, id uint64, header *wire.SnapshotHeader) error {
+	s, descriptor := r.store, header.GetState().GetShard()
 	if member := descriptor.FindByNode(s.config.Node); member == nil || member.ReplicaId != header.ToReplicaId {
 		return fmt.Errorf("the snapshot's descriptor does not put replica %d on node %d", header.ToReplicaId, s.config.Node)
+	}
+	wasRefused, isDelayed := s.spaceGuard.getShortage(descriptor.ID())
+	if isDelayed || !s.spaceGuard.admitSnapshot(from, header, 0) {
+		return fmt.Errorf("node %d cannot receive shard %d: %w", s.config.Node, descriptor.ShardId, diskspace.ErrNoSpace)
 	}
 	if _, err := s.claims.reserve(header.State, false); err != nil {
 		s.ObserveDescriptor(descriptor)
 		return err
 	}
-	if err := s.checkRequiredNeighbour(header); err != nil {
+	if err := r.checkRequiredNeighbour(header); err != nil {
 		return err
 	}
-	remainingCount := s.receiver.abort(func(t *transfer) bool { return t.header.State.Shard.ShardId == descriptor.ShardId })
+	remainingCount := r.abort(func(t *transfer) bool { return t.header.State.Shard.ShardId == descriptor.ShardId })
 	if remainingCount >= maxSnapshotReceives {
 		return fmt.Errorf("node %d is receiving %d snapshots", s.config.Node, remainingCount)
 	}
-	staged, err := s.startImport(header)
+	staged, err := s.config.Engine.NewFittingImport(makeStoredShard(header), wasRefused)
 	if err == nil {
-		s.receiver.put(&transfer{id: id, header: header, staged: staged, nextPartIndex: 1, usedAt: s.config.Clock.Read().Monotonic})
+		r.put(&transfer{id: id, header: header, staged: staged, nextPartIndex: 1, usedAt: s.config.Clock.Read().Monotonic})
 	}
 	return err
+}
+
+func makeStoredShard(header *wire.SnapshotHeader) mvcc.StoredShard {
+	return mvcc.StoredShard{State: header.State, Fences: header.Fences, Holds: mvcc.DecodeHolds(header.Holds)}
 }

@@ -34,7 +34,7 @@ func TestSnapshotWaitsWhileCompactionsAreBehind(t *testing.T) {
 		measureDelay := func() time.Duration {
 			startedAt, header := time.Now(), &wire.SnapshotHeader{State: shards[0].State, ToReplicaId: 1}
 			engine.SampleBacklog()
-			f.runUnlocked(func() { err = f.store.receiveSnapshotPart(2, 0, &wire.SnapshotPart{Header: header}) })
+			f.runUnlocked(func() { err = f.store.receiver.receivePart(2, 0, &wire.SnapshotPart{Header: header}) })
 			require.NoError(f, err)
 			return time.Since(startedAt)
 		}

@@ -6,7 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/base/clusterversion"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/base/task"
 	"github.com/driftproof/driftproof/internal/replica/shard"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -21,10 +23,17 @@ const (
 
 var errSnapshotObsolete = errors.New("the sender's replica has changed, or the receiver is no longer a live member")
 
-func (s *Store) startSnapshot(from *shard.Replica, to *wire.Replica) {
-	id := from.Status().Descriptor.ID()
-	s.sendPool.Submit(func() {
-		err := s.sendSnapshot(from, to)
+// snapshotSender streams Raft snapshots, at most maxSnapshotSends at once.
+type snapshotSender struct {
+	store *Store
+	pool  *task.Pool
+}
+
+// startSnapshot takes wire.SnapshotHeader.IsNeededForQuorum as isNeeded.
+func (d *snapshotSender) startSnapshot(from *shard.Replica, to *wire.Replica, isNeeded bool) {
+	s, id := d.store, from.Status().Descriptor.ID()
+	d.pool.Submit(func() {
+		err := d.sendSnapshot(from, to, isNeeded)
 		if err == nil {
 			s.counters.snapshotsSent.Add(1)
 		} else {
@@ -36,8 +45,8 @@ func (s *Store) startSnapshot(from *shard.Replica, to *wire.Replica) {
 }
 
 // sendSnapshot streams the shard from one engine view, a chunk at a time.
-func (s *Store) sendSnapshot(from *shard.Replica, to *wire.Replica) (err error) {
-	status := from.Status()
+func (d *snapshotSender) sendSnapshot(from *shard.Replica, to *wire.Replica, isNeeded bool) (err error) {
+	s, status := d.store, from.Status()
 	isCurrent := func() bool {
 		return status.View.IsValid() && s.peers.Snapshot().GetPeer(to.Node()).IsAlive()
 	}
@@ -59,12 +68,13 @@ func (s *Store) sendSnapshot(from *shard.Replica, to *wire.Replica) (err error) 
 	part := &wire.SnapshotPart{TransferId: s.config.Runtime.Uint64(), Header: &wire.SnapshotHeader{
 		State: state, Fences: export.Shard.Fences, Holds: export.Shard.Holds.Encode(), FromReplicaId: uint64(from.Member.ID()), ToReplicaId: to.ReplicaId,
 	}}
-	part.Header.RequiredShardId = s.findRequiredNeighbour(state, to.Node())
+	part.Header.RequiredShardId = d.findRequiredNeighbour(state, to.Node())
+	part.Header.IsNeededForQuorum = isNeeded && s.config.VersionGate.IsActive(clusterversion.Extended)
 	if status.IsLeader && state.AppliedTerm == status.Term {
 		part.Header.Term = status.Term
 	}
 	for frame := []byte(nil); isCurrent(); {
-		if frame, err = s.sendSnapshotPart(to.Node(), part, frame); err != nil || part.IsLast {
+		if frame, err = d.sendPart(to.Node(), part, frame); err != nil || part.IsLast {
 			return err
 		}
 		chunk, err := export.Next()
@@ -76,9 +86,9 @@ func (s *Store) sendSnapshot(from *shard.Replica, to *wire.Replica) (err error) 
 	return errSnapshotObsolete
 }
 
-// sendSnapshotPart encodes part into buffer if it fits. It returns the buffer for the next part.
-func (s *Store) sendSnapshotPart(to keyspace.NodeID, part *wire.SnapshotPart, buffer []byte) ([]byte, error) {
-	size := part.SizeVT()
+// sendPart encodes part into buffer if it fits. It returns the buffer for the next part.
+func (d *snapshotSender) sendPart(to keyspace.NodeID, part *wire.SnapshotPart, buffer []byte) ([]byte, error) {
+	s, size := d.store, part.SizeVT()
 	s.counters.snapshotBytesSent.Add(uint64(size))
 	frame := slices.Grow(append(buffer[:0], s.newFrame(frameSnapshot, 0)...), size)
 	frame = frame[:len(frame)+size]

@@ -23,6 +23,7 @@ import (
 	"github.com/driftproof/driftproof/internal/replica/lease"
 	"github.com/driftproof/driftproof/internal/replica/shard"
 	"github.com/driftproof/driftproof/internal/storage/bootmemory"
+	"github.com/driftproof/driftproof/internal/storage/diskspace"
 	"github.com/driftproof/driftproof/internal/storage/mvcc"
 	"github.com/driftproof/driftproof/internal/storage/raftlog"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -80,12 +81,8 @@ type Config struct {
 	Members       Members
 	Controller    Controller
 	VersionGate   clusterversion.Gate
-	IsDiskFull    func() bool
-	// GetDiskHeadroom returns the bytes that can be written until IsDiskFull.
-	GetDiskHeadroom func() uint64
-	// GetDiskSpace returns the last sample of the free space, and the part that puts must leave. Both are 0 on a volume without a capacity.
-	GetDiskSpace func() (availableBytes, reserveBytes uint64)
-	Logger       *slog.Logger
+	Space         *diskspace.Allocator
+	Logger        *slog.Logger
 	// OnFatal is called at most once, after the store has stopped answering. It must not block.
 	OnFatal func(error)
 }
@@ -122,9 +119,10 @@ type Store struct {
 	heartbeats    *heartbeats
 	reads         *readExecutor
 	sweeper       *sweeper
-	sendPool      *task.Pool
+	sender        snapshotSender
 	receiver      snapshotReceiver
-	backlogSpace  backlogSpace
+	backlogs      backlogScheduler
+	spaceGuard    spaceGuard
 	admission     admission
 	fairQueue     fairQueue
 	writeLoad     writeLoad
@@ -175,10 +173,15 @@ func Open(config Config) (*Store, error) {
 		MaxClockSkew: config.MaxClockSkew, GCInterval: config.GCInterval, VersionGate: config.VersionGate,
 	}
 	s.reads = newReadExecutor(s)
-	s.sendPool = task.NewPool(s.tasks, maxSnapshotSends)
+	s.sender, s.receiver.store = snapshotSender{store: s, pool: task.NewPool(s.tasks, maxSnapshotSends)}, s
+	s.spaceGuard = spaceGuard{store: s, shortages: map[keyspace.ShardID]shortage{}}
+	s.backlogs = backlogScheduler{
+		capacityBytes: cmp.Or(config.AdmissionBytes, defaultAdmissionBytes) / backlogShareDivisor, peers: map[keyspace.NodeID]*peerBacklogs{},
+		resume: func(response envelope) { s.findWorker(response.shard).post(input{envelopes: []envelope{response}}) },
+	}
 	s.syncer.trigger = task.NewTrigger(s.tasks, s.syncLog)
 	s.ticker.store, s.ticker.trigger = s, task.NewTrigger(s.tasks, s.ticker.runTicks)
-	s.truncator = &logTruncator{log: config.Log, engine: config.Engine, registry: &s.registry, keepBytes: cmp.Or(config.LogKeepBytes, defaultLogKeepBytes)}
+	s.truncator = &logTruncator{log: config.Log, engine: config.Engine, registry: &s.registry, space: config.Space, keepBytes: cmp.Or(config.LogKeepBytes, defaultLogKeepBytes)}
 	s.sweeper = newSweeper(s)
 	s.heartbeats = newHeartbeats(s)
 	for range config.WorkerCount {
@@ -216,6 +219,8 @@ func (s *Store) runPeriodically(interval time.Duration, function func()) {
 func (s *Store) runMaintenance() {
 	s.config.Engine.SampleBacklog()
 	s.sweeper.scheduleCleaning()
+	s.backlogs.removeExpired(s.ReadMonotonic())
+	s.spaceGuard.removeEndedShortages(0)
 	if !s.check(s.truncator.scheduleTruncation()) {
 		return
 	}

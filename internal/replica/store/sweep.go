@@ -5,6 +5,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/base/task"
 	"github.com/driftproof/driftproof/internal/replica/shard"
+	"github.com/driftproof/driftproof/internal/storage/diskspace"
 	"github.com/driftproof/driftproof/internal/storage/mvcc"
 )
 
@@ -108,7 +109,8 @@ func (s *sweeper) scheduleCleaning() {
 func (s *sweeper) cleanValues() {
 	config := &s.store.config
 	retiredCount, err := s.engine.CleanValues(s.store.ctx, mvcc.CleanerHost{
-		IsDiskFull: config.IsDiskFull, GetDiskHeadroom: config.GetDiskHeadroom, Sleep: config.Runtime.Sleep,
+		IsDiskFull: config.Space.IsFull, Sleep: config.Runtime.Sleep,
+		GetDiskHeadroom: func() uint64 { return config.Space.GetUsage().GetFreeBytes(diskspace.Optional) },
 	})
 	s.store.counters.valueFilesCleaned.Add(uint64(retiredCount))
 	if s.store.ctx.Err() == nil {

@@ -78,7 +78,7 @@ func (w *worker) startTicking(slot *slot) {
 func (w *worker) concernsIdleReplicas(previous, current *consensus.Conditions) bool {
 	return previous.Peers == nil || previous.Peers.Version != current.Peers.Version ||
 		previous.IsClockHealthy() != current.IsClockHealthy() || previous.IsDiskStalled != current.IsDiskStalled ||
-		previous.IsDraining != current.IsDraining || previous.IsDegraded != current.IsDegraded ||
+		previous.IsDraining != current.IsDraining || previous.IsDegraded != current.IsDegraded || previous.IsDiskFull != current.IsDiskFull ||
 		current.Now.Monotonic-previous.Now.Monotonic >= min(idleTickInterval, w.store.config.GCInterval)
 }
 

@@ -263,22 +263,6 @@ func TestAddressBookBelongsToOneCluster(t *testing.T) {
 	require.Empty(t, nodes)
 }
 
-func TestReserveScalesWithVolume(t *testing.T) {
-	const mebibyte, gibibyte = 1 << 20, 1 << 30
-	for total, expected := range map[uint64]uint64{
-		512 * mebibyte: 128 * mebibyte, 8 * gibibyte: gibibyte, 400 * gibibyte: 4 * gibibyte, 8000 * gibibyte: 16 * gibibyte,
-	} {
-		require.Equal(t, expected, Space{TotalBytes: total}.ReserveBytes())
-		require.True(t, Space{TotalBytes: total, AvailableBytes: expected - 1}.IsFull(false))
-		require.False(t, Space{TotalBytes: total, AvailableBytes: expected}.IsFull(false))
-		require.True(t, Space{TotalBytes: total, AvailableBytes: expected}.IsFull(true))
-		require.False(t, Space{TotalBytes: total, AvailableBytes: 2 * expected}.IsFull(true))
-	}
-	space, err := openDirectory(t, vfs.NewMem()).ReadSpace()
-	require.NoError(t, err)
-	require.False(t, space.IsFull(true))
-}
-
 // A killed process or an operator's mkdir leaves directories whose entries are not yet durable.
 func TestOpenSyncsExistingAncestors(t *testing.T) {
 	fileSystem := vfs.NewCrashableMem()

@@ -28,8 +28,8 @@ const (
 	backlogSlack = 4
 )
 
-// flushCategory is Pebble's name for the files that a flush writes.
-const flushCategory vfs.DiskWriteCategory = "pebble-memtable-flush"
+// These are Pebble's names for the files that a flush and a compaction write.
+const flushCategory, compactionCategory vfs.DiskWriteCategory = "pebble-memtable-flush", "pebble-compaction"
 
 // backlog estimates how far background work is behind the writes.
 type backlog struct {

@@ -173,7 +173,7 @@ func (b *Batch) Commit() error {
 	}
 	var purgedTenants []garbageSpan
 	for _, span := range b.purged {
-		byteCount, err := b.engine.recordRemovedSpan(span)
+		byteCount, err := b.engine.reclaimer.recordRemovedSpan(span)
 		if b.recordError(err); b.hasPurgedTenant && byteCount >= minReclaimBytes {
 			purgedTenants = append(purgedTenants, garbageSpan{span, byteCount})
 		}
@@ -190,12 +190,12 @@ func (b *Batch) Commit() error {
 		return err
 	}
 	if len(purgedTenants) > 0 {
-		b.engine.space.addPurgedTenants(purgedTenants)
+		b.engine.reclaimer.addPurgedTenants(purgedTenants)
 	}
 	b.engine.deleted.excludePuts(&b.puts)
 	b.engine.backlog.unsweptWriteCount.Add(b.garbage.publishRecords())
-	b.engine.space.writtenBytes.Add(b.dataBytes + b.separatedBytes)
-	b.engine.space.totalWrittenBytes.Add(int64(b.dataBytes + b.separatedBytes))
+	b.engine.reclaimer.writtenBytes.Add(b.dataBytes + b.separatedBytes)
+	b.engine.reclaimer.totalWrittenBytes.Add(int64(b.dataBytes + b.separatedBytes))
 	b.engine.separated.unflushedBytes.Add(int64(b.separatedBytes))
 	return nil
 }

@@ -96,8 +96,8 @@ func (m monitoredFS) reportCorruption(path string, err error) error {
 func (e *Engine) finishRewrite(info pebble.BlobFileRewriteInfo) {
 	e.rewriteCount.Add(-1)
 	path := e.options.FS.PathJoin(e.directory, info.Input.DiskFileNum.String()+blobFileSuffix)
-	if info.Err == nil && e.options.IsDiskFull() {
-		e.rewriteTracker.addRewrite(finishedRewrite{path, info.Output.Size})
+	if info.Err == nil && e.options.Space.IsFull() {
+		e.compactor.rewrites.addRewrite(finishedRewrite{path, info.Output.Size})
 	}
 	if info.Err != nil && !errors.Is(info.Err, pebble.ErrCancelledCompaction) {
 		_ = e.fail(fmt.Errorf("rewrite %s: %w", path, info.Err))

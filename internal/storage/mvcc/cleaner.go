@@ -66,7 +66,7 @@ func (e *Engine) CleanValues(ctx context.Context, host CleanerHost) (retiredCoun
 			return 0, err
 		}
 	}
-	c := &cleaning{CleanerHost: host, engine: e, ctx: ctx, budget: cleaningBudget{creditedBytes: e.space.totalWrittenBytes.Load()}}
+	c := &cleaning{CleanerHost: host, engine: e, ctx: ctx, budget: cleaningBudget{creditedBytes: e.reclaimer.totalWrittenBytes.Load()}}
 	if mayCopy, err := c.freeRetired(); err != nil || !mayCopy {
 		return 0, err
 	}

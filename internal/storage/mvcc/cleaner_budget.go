@@ -22,7 +22,7 @@ const (
 // cleaningBudget is the work that a cycle may do before it pauses.
 type cleaningBudget struct {
 	credit float64
-	// creditedBytes <= spaceTracker.totalWrittenBytes has been added to credit.
+	// creditedBytes <= reclaimer.totalWrittenBytes has been added to credit.
 	creditedBytes int64
 }
 
@@ -41,7 +41,7 @@ func (c *cleaning) paceWork(cost float64) {
 			b.credit = 0
 			break
 		}
-		totalBytes := c.engine.space.totalWrittenBytes.Load()
+		totalBytes := c.engine.reclaimer.totalWrittenBytes.Load()
 		b.credit += max(minCreditPerPause, creditPerWrittenByte*float64(totalBytes-b.creditedBytes))
 		b.creditedBytes, c.urgency = totalBytes, max(c.urgency, c.computeDiskUrgency())
 	}

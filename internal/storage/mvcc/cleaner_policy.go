@@ -34,7 +34,7 @@ func (c *cleaning) computeShortage() float64 {
 }
 
 // isThorough reports that few puts arrive, so the log needs no free file and the disk has time for copies.
-func (c *cleaning) isThorough() bool { return c.engine.space.isIdle() || c.IsDiskFull() }
+func (c *cleaning) isThorough() bool { return c.engine.reclaimer.isIdle() || c.IsDiskFull() }
 
 // computeStartRatio falls gradually as the disk fills, because each further byte of space costs more copies.
 func (c *cleaning) computeStartRatio() float64 {

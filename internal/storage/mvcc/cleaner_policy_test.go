@@ -39,8 +39,8 @@ func (f *fixture) measureSealedFiles() []fileUsage {
 }
 
 func (f *fixture) markIdle() {
-	f.space.writtenBytes.Store(0)
-	f.space.wasIdle.Store(true)
+	f.reclaimer.writtenBytes.Store(0)
+	f.reclaimer.wasIdle.Store(true)
 }
 
 // makeLimitedHost returns the host of a disk that has capacityBytes for value files.
@@ -131,7 +131,7 @@ func TestCleanerWorksInProportionToTheWrites(t *testing.T) {
 		f.writeSegments(segmentCount, func(index int) bool { return index%7 < 2 })
 		host.Sleep = func(context.Context, time.Duration) error {
 			pauseCount++
-			f.space.totalWrittenBytes.Add(writtenBytesPerPause)
+			f.reclaimer.totalWrittenBytes.Add(writtenBytesPerPause)
 			return nil
 		}
 		require.Positive(t, f.cleanWithHost(host))
@@ -148,7 +148,7 @@ func TestThoroughCycleEndsWhenWritesResume(t *testing.T) {
 	f := newFixture(t, eagerOptions)
 	f.writeSegments(40, func(index int) bool { return index%5 == 0 })
 	f.markIdle()
-	f.options.SimulateLatency = func() { f.space.writtenBytes.Add(idleWriteBytes + 1) }
+	f.options.SimulateLatency = func() { f.reclaimer.writtenBytes.Add(idleWriteBytes + 1) }
 	require.Positive(t, f.cleanValues())
 	require.Zero(t, f.cleanValues())
 	totalBytes, garbageBytes := sumUsage(f.measureSealedFiles())

@@ -26,9 +26,8 @@ import (
 )
 
 const (
-	compactionCategory vfs.DiskWriteCategory = "pebble-compaction"
-	rewriteCategory    vfs.DiskWriteCategory = "pebble-blob-file-rewrite"
-	importCategory                           = vfs.WriteCategoryUnspecified
+	rewriteCategory vfs.DiskWriteCategory = "pebble-blob-file-rewrite"
+	importCategory                        = vfs.WriteCategoryUnspecified
 
 	separatedKeyCount = 1000
 	// faultDirectoryVariable makes a test run as the child process whose engine is in that directory.
@@ -102,7 +101,7 @@ func runUntilFailure(t *testing.T, fs vfs.FS, directory string, category vfs.Dis
 		}
 	default:
 		f.sweepAll(testShard, keyspace.FullSpan(), hlc.Max)
-		_ = f.compactRanges(ctx, makeTagRange(tagVersion))
+		_ = f.compactor.compactRanges(ctx, makeTagRange(tagVersion))
 	}
 	select {
 	case <-ctx.Done():

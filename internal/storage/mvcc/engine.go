@@ -37,14 +37,13 @@ type Engine struct {
 
 	garbage      garbageIndexes
 	predecessors predecessorTable
-	space        spaceTracker
+	reclaimer    reclaimer
+	compactor    compactor
 	backlog      backlog
 	deleted      deletedRuns
 	runHints     runHints
 	imports      baseRegistry
 	exports      exportRegistry
-
-	compactionLimits atomic.Pointer[compactionLimits]
 
 	// newestManifest belongs to Pebble's writer of the manifest.
 	newestManifest *manifestFile
@@ -69,8 +68,7 @@ type Engine struct {
 	failure error
 	failed  chan struct{}
 	// rewriteCount counts the blob file rewrites in progress.
-	rewriteCount   atomic.Int32
-	rewriteTracker rewriteTracker
+	rewriteCount atomic.Int32
 	// isOpening is set during Pebble's Open, if that can start background work.
 	isOpening atomic.Bool
 	// suspended is closed after failed, by suspendBackgroundWork.
@@ -83,7 +81,7 @@ func Open(directory string, options Options) (*Engine, error) {
 	if options.MemoryBytes < 0 {
 		return nil, fmt.Errorf("storage engine: MemoryBytes is %d, and must not be negative", options.MemoryBytes)
 	}
-	e := &Engine{options: options.withDefaults(), directory: directory, failed: make(chan struct{}), suspended: make(chan struct{})}
+	e := &Engine{options: options.withDefaults(directory), directory: directory, failed: make(chan struct{}), suspended: make(chan struct{})}
 	e.stagingDirectory = e.options.FS.PathJoin(directory, "staging")
 	e.predecessors.allocate(e.options.getPredecessorBytes())
 	e.pebbleOptions = e.makePebbleOptions()
@@ -119,7 +117,7 @@ func (e *Engine) initialize() error {
 	if err := e.valueFiles.SaveInventory(); err != nil {
 		return err
 	}
-	if err := e.updateCompactionLimits(); err != nil {
+	if err := e.compactor.updateLimits(); err != nil {
 		return err
 	}
 	return e.loadGarbageIndexes(makeTagRange(tagGarbage))

@@ -15,7 +15,7 @@ func TestGetOfAnAbsentKeySkipsTheBlocksOfTheLastLevel(t *testing.T) {
 			putVersion(batch, fmt.Sprintf("%06d", index), 1, make([]byte, 100))
 		}
 	})
-	require.NoError(t, f.compactRanges(t.Context(), makeTagRange(tagVersion)))
+	require.NoError(t, f.compactor.compactRanges(t.Context(), makeTagRange(tagVersion)))
 	require.Positive(t, f.Metrics().Levels[6].TablesCount)
 	countMisses := func(format string) int64 {
 		initialCount := f.Metrics().BlockCache.Misses

@@ -7,11 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/storage/diskspace"
 	"github.com/driftproof/driftproof/internal/storage/valuefile"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -26,14 +26,11 @@ type Import struct {
 	runs   runFinder
 	// base is nil unless the import is differential.
 	base *importBase
-	// storedBytes estimates the data that the import replaces, and receivedBytes counts its own.
-	storedBytes, receivedBytes uint64
 	// ranges[0] is being staged, and lastKey is the last key staged.
 	ranges         []keyRange
 	lastKey        []byte
 	chunkCount     uint32
 	separatedBytes uint64
-	isClosed       atomic.Bool
 	phase          importPhase
 }
 
@@ -61,11 +58,7 @@ func (e *Engine) NewFittingImport(shard StoredShard, prefersDifferential bool) (
 			return nil, err
 		}
 	}
-	staged, err := e.startImport(shard, prefersDifferential || !e.HasHeadroom(copyCount*storedBytes))
-	if err == nil {
-		staged.storedBytes = storedBytes
-	}
-	return staged, err
+	return e.startImport(shard, prefersDifferential || e.options.Space.ReadFreeBytes(diskspace.Optional) <= copyCount*storedBytes)
 }
 
 func (e *Engine) startImport(shard StoredShard, isDifferential bool) (*Import, error) {
@@ -184,7 +177,6 @@ func (i *Import) stageEntry(key, value []byte) error {
 		return err
 	}
 	i.runs.recordEntry(key)
-	i.receivedBytes += uint64(len(key) + len(value))
 	if i.base != nil && key[0] == tagGarbage {
 		var err error
 		if value, err = removePredecessors(value); err != nil {
@@ -240,9 +232,6 @@ func (i *Import) skipRanges(count int) error {
 // GetStagedBytes returns the size of the entries that Write has staged, before compression.
 func (i *Import) GetStagedBytes() uint64 { return i.tables.totalBytes + i.separatedBytes }
 
-// IsClosed reports whether Abort has been called. Any goroutine may call it.
-func (i *Import) IsClosed() bool { return i.isClosed.Load() }
-
 // Finish checks that the last chunk has arrived and syncs the staged files. Nothing is visible yet.
 func (i *Import) Finish() error {
 	return i.runStep(phaseReceived, func() error {
@@ -278,7 +267,7 @@ func (i *Import) Install(replaced keyspace.Span) error {
 			return err
 		}
 		i.releaseBase()
-		if _, err := e.recordRemovedSpan(cloneSpan(replaced)); err != nil {
+		if _, err := e.reclaimer.recordRemovedSpan(cloneSpan(replaced)); err != nil {
 			return err
 		}
 		e.garbage.remove(i.shard.ID())
@@ -374,7 +363,6 @@ func (i *Import) flushReplacedShards(replaced keyspace.Span) error {
 // Abort removes the staged files. It does nothing after Install or another Abort.
 func (i *Import) Abort() {
 	i.phase = phaseClosed
-	defer i.isClosed.Store(true)
 	i.releaseBase()
 	// The next Open clears the staging directory, and the cleaner finds a value file.
 	if err := errors.Join(i.tables.removeFiles(), i.values.Abort()); err != nil {

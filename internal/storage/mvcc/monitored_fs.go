@@ -9,6 +9,7 @@ import (
 	"strings"
 	"syscall"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -26,6 +27,8 @@ func (m monitoredFS) reportError(operation, path string, err error) error {
 	switch {
 	case err == nil, errors.Is(err, io.EOF), errors.Is(err, fs.ErrNotExist), errors.Is(err, syscall.EMFILE), errors.Is(err, syscall.ENFILE):
 		return err
+	case errors.Is(err, pebble.ErrCancelledCompaction):
+		return err // It is from compactionFile.
 	case errors.Is(err, syscall.ENOSPC) && strings.HasPrefix(path, m.engine.stagingDirectory):
 		return err // The import fails, and frees its space.
 	}

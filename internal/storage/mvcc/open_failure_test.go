@@ -22,7 +22,7 @@ func TestFailedRewriteDuringOpenIsReturned(t *testing.T) {
 	f := &fixture{Engine: engine, t: t}
 	f.sweepAll(testShard, keyspace.FullSpan(), hlc.Max)
 	require.NoError(t, f.Flush())
-	require.NoError(t, f.compactRanges(t.Context(), makeTagRange(tagVersion)))
+	require.NoError(t, f.compactor.compactRanges(t.Context(), makeTagRange(tagVersion)))
 	require.NoError(t, f.Close())
 
 	// Pebble's Open can outlast the test, so its files must not be removed.

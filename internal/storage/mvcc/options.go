@@ -9,6 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/driftproof/driftproof/internal/storage/diskspace"
 )
 
 // DefaultMemoryBytes is the default of Options.MemoryBytes.
@@ -22,10 +24,8 @@ type Options struct {
 	MemoryBytes int64
 	// MaxOpenFiles bounds the cache of open files. The default and the maximum are 10,000.
 	MaxOpenFiles int
-	// GetReserveBytes, if set, returns the free space that puts leave on the volume, and IsDiskFull whether they are refused for that.
-	// Neither may block.
-	GetReserveBytes func() uint64
-	IsDiskFull      func() bool
+	// Space defaults to an allocator of the volume that is never sampled, and so never full.
+	Space DiskSpace
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 	// OnFatal receives the first I/O error or checksum mismatch, on any goroutine. It must stop the
@@ -52,15 +52,12 @@ type Options struct {
 	SimulateLatency func()
 }
 
-func (o Options) withDefaults() Options {
+func (o Options) withDefaults(directory string) Options {
 	if o.FS == nil {
 		o.FS = vfs.Default
 	}
-	if o.GetReserveBytes == nil {
-		o.GetReserveBytes = func() uint64 { return 0 }
-	}
-	if o.IsDiskFull == nil {
-		o.IsDiskFull = func() bool { return false }
+	if o.Space == nil {
+		o.Space = diskspace.New(o.FS, directory)
 	}
 	if o.Pace == nil {
 		o.Pace = func(float64) {}
@@ -92,9 +89,10 @@ func (o Options) getMemtableBytes() int64 {
 // makePebbleOptions returns the settings that journal/measurements/storage-tuning.md and journal/measurements/storage-write-cost.md measure.
 func (e *Engine) makePebbleOptions() *pebble.Options {
 	memtableBytes := e.options.getMemtableBytes()
-	e.compactionLimits.Store(new(compactionLimits))
+	e.reclaimer.engine, e.compactor.engine = e, e
+	e.compactor.limits.Store(new(compactionLimits))
 	options := &pebble.Options{
-		FS:                          monitoredFS{&tableFS{e.options.FS, e.paceTableWrite}, e},
+		FS:                          monitoredFS{&tableFS{e.options.FS, e.paceTableWrite, &e.compactor}, e},
 		Comparer:                    comparer,
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		DisableWAL:                  true,
@@ -106,11 +104,11 @@ func (e *Engine) makePebbleOptions() *pebble.Options {
 		L0StopWritesThreshold:       100,
 		MaxOpenFiles:                e.options.MaxOpenFiles - e.options.getOpenValueFileCount(),
 		BlockPropertyCollectors:     []func() pebble.BlockPropertyCollector{newSizeCollector},
-		CompactionConcurrencyRange:  e.getCompactionConcurrency,
+		CompactionConcurrencyRange:  e.compactor.getConcurrency,
 		Logger:                      pebbleLogger{e},
 		EventListener: &pebble.EventListener{
 			FlushBegin: func(pebble.FlushInfo) {
-				e.space.unflushedBytes.Store(0)
+				e.reclaimer.unflushedBytes.Store(0)
 				e.separated.unflushedBytes.Store(0)
 				e.backlog.flushing.Store(e.backlog.committed.Load())
 			},
@@ -134,7 +132,7 @@ func (e *Engine) makePebbleOptions() *pebble.Options {
 	// Reads of hot keys must not trigger compactions.
 	options.Experimental.ReadSamplingMultiplier = -1
 	options.Experimental.ValueSeparationPolicy = e.getValueSeparationPolicy
-	options.Experimental.SpanPolicyFunc = e.getSpanPolicy
+	options.Experimental.SpanPolicyFunc = e.compactor.getSpanPolicy
 	if e.options.ManualFlush {
 		// Memtables start at 256 KiB and double, and Pebble flushes them at half of this size.
 		options.MemTableSize = 512 << 20
@@ -153,13 +151,13 @@ func (e *Engine) getValueSeparationPolicy() pebble.ValueSeparationPolicy {
 	policy := pebble.ValueSeparationPolicy{
 		Enabled: true, MinimumSize: 256, MaxBlobReferenceDepth: math.MaxInt32, TargetGarbageRatio: busyGarbageRatio,
 	}
-	if e.isThorough() {
-		policy.TargetGarbageRatio = e.getThoroughGarbageRatio()
+	if e.reclaimer.isThorough() {
+		policy.TargetGarbageRatio = e.reclaimer.getThoroughGarbageRatio()
 	}
-	if !e.hasSpaceToRewrite() {
+	if !e.compactor.hasSpaceToRewrite() {
 		// A ratio of 1 disables rewrites. Pebble reads the policy again after a flush, but not after it has deleted a file.
 		policy.TargetGarbageRatio = 1
-		e.space.needsFlush.Store(true)
+		e.reclaimer.needsFlush.Store(true)
 	}
 	return policy
 }

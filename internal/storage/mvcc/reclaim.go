@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/storage/diskspace"
 )
 
 const (
@@ -26,8 +27,9 @@ const (
 	minBusyCompactionBytes = 64 << 20
 )
 
-// spaceTracker estimates the deleted data that still occupies the disk.
-type spaceTracker struct {
+// reclaimer estimates the deleted data that still occupies the disk, and compacts it away.
+type reclaimer struct {
+	engine *Engine
 	// writtenBytes counts the data committed since the last ReclaimSpace.
 	writtenBytes atomic.Uint64
 	// wasIdle refers to the interval before that call.
@@ -55,24 +57,24 @@ type garbageSpan struct {
 }
 
 // isIdle becomes false as soon as writes resume, even while ReclaimSpace waits for a compaction.
-func (t *spaceTracker) isIdle() bool {
-	return t.wasIdle.Load() && t.writtenBytes.Load() <= idleWriteBytes
+func (r *reclaimer) isIdle() bool {
+	return r.wasIdle.Load() && r.writtenBytes.Load() <= idleWriteBytes
 }
 
 // addGarbage merges span with the spans that it overlaps. It keeps span.
-func (t *spaceTracker) addGarbage(span keyspace.Span, byteCount uint64) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.unflushedBytes.Add(byteCount)
-	first, _ := slices.BinarySearchFunc(t.spans, span.Start, func(other garbageSpan, start keyspace.Key) int {
+func (r *reclaimer) addGarbage(span keyspace.Span, byteCount uint64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.unflushedBytes.Add(byteCount)
+	first, _ := slices.BinarySearchFunc(r.spans, span.Start, func(other garbageSpan, start keyspace.Key) int {
 		if len(other.span.End) > 0 && bytes.Compare(other.span.End, start) <= 0 {
 			return -1
 		}
 		return 1
 	})
 	last := first
-	for ; last < len(t.spans) && t.spans[last].span.Overlaps(span); last++ {
-		other := t.spans[last]
+	for ; last < len(r.spans) && r.spans[last].span.Overlaps(span); last++ {
+		other := r.spans[last]
 		byteCount += other.byteCount
 		if bytes.Compare(other.span.Start, span.Start) < 0 {
 			span.Start = other.span.Start
@@ -81,15 +83,15 @@ func (t *spaceTracker) addGarbage(span keyspace.Span, byteCount uint64) {
 			span.End = other.span.End
 		}
 	}
-	t.spans = slices.Replace(t.spans, first, last, garbageSpan{span, byteCount})
+	r.spans = slices.Replace(r.spans, first, last, garbageSpan{span, byteCount})
 }
 
 // recordRemovedSpan counts the data in span as garbage, and returns its size. It keeps span.
-func (e *Engine) recordRemovedSpan(span keyspace.Span) (uint64, error) {
-	size, err := e.EstimateSize(span)
+func (r *reclaimer) recordRemovedSpan(span keyspace.Span) (uint64, error) {
+	size, err := r.engine.EstimateSize(span)
 	if size > 0 {
-		e.space.addGarbage(span, size)
-		e.separated.removedBytes.Add(int64(size))
+		r.addGarbage(span, size)
+		r.engine.separated.removedBytes.Add(int64(size))
 	}
 	return size, err
 }
@@ -99,56 +101,56 @@ func (e *Engine) recordRemovedSpan(span keyspace.Span) (uint64, error) {
 // On a busy node, writes drive Pebble's flushes and compactions, and ReclaimSpace acts only on
 // deletions that cover much of the disk space. On an idle node or a full disk it compacts the spans with garbage.
 func (e *Engine) ReclaimSpace(ctx context.Context) error {
-	if err := e.reclaimSpace(ctx); !errors.Is(err, ErrNoSpace) {
+	if err := e.reclaimer.reclaimSpace(ctx); !errors.Is(err, diskspace.ErrNoSpace) {
 		return err
 	}
 	return nil // A later call tries again.
 }
 
-func (e *Engine) reclaimSpace(ctx context.Context) error {
-	e.space.wasIdle.Store(e.space.writtenBytes.Swap(0) <= idleWriteBytes)
-	if isFull := e.options.IsDiskFull(); e.space.wasDiskFull.Swap(isFull) != isFull && isFull {
-		e.space.hasRecovered.Store(false)
+func (r *reclaimer) reclaimSpace(ctx context.Context) error {
+	r.wasIdle.Store(r.writtenBytes.Swap(0) <= idleWriteBytes)
+	if isFull := r.engine.options.Space.IsFull(); r.wasDiskFull.Swap(isFull) != isFull && isFull {
+		r.hasRecovered.Store(false)
 	}
-	if err := e.updateCompactionLimits(); err != nil {
+	if err := r.engine.compactor.updateLimits(); err != nil {
 		return err
 	}
-	metrics := e.db.Metrics()
+	metrics := r.engine.db.Metrics()
 	diskBytes := metrics.Table.Local.LiveSize + metrics.BlobFiles.LiveSize
-	if e.space.needsFlush.Swap(false) || e.isReclaimable(e.space.unflushedBytes.Load(), diskBytes+uint64(e.valueFiles.Size())) {
-		if err := e.Flush(); err != nil {
+	if r.needsFlush.Swap(false) || r.isReclaimable(r.unflushedBytes.Load(), diskBytes+uint64(r.engine.valueFiles.Size())) {
+		if err := r.engine.Flush(); err != nil {
 			return err
 		}
 	}
-	if !e.options.ManualFlush && metrics.Table.InitialStatsCollectionComplete && !e.space.hasRecovered.Swap(true) {
-		if garbageBytes := estimateGarbage(metrics, diskBytes); e.isReclaimable(garbageBytes, diskBytes) {
-			e.space.addGarbage(keyspace.FullSpan(), garbageBytes)
+	if !r.engine.options.ManualFlush && metrics.Table.InitialStatsCollectionComplete && !r.hasRecovered.Swap(true) {
+		if garbageBytes := estimateGarbage(metrics, diskBytes); r.isReclaimable(garbageBytes, diskBytes) {
+			r.addGarbage(keyspace.FullSpan(), garbageBytes)
 		}
 	}
-	if e.isThorough() {
-		return e.compactGarbage(ctx)
+	if r.isThorough() {
+		return r.compactGarbage(ctx)
 	}
 	// Pebble drops only the tables that a range deletion covers wholly, and light writes compact no others.
-	if ranges := e.space.takePurgedRanges(uint64(busyGarbageRatio * float64(diskBytes))); len(ranges) > 0 {
-		return e.compactRanges(ctx, ranges...)
+	if ranges := r.takePurgedRanges(uint64(busyGarbageRatio * float64(diskBytes))); len(ranges) > 0 {
+		return r.engine.compactor.compactRanges(ctx, ranges...)
 	}
 	// Pebble leaves deletions in an intermediate level until that level is full.
 	deletedBytes := metrics.Table.Garbage.PointDeletionsBytesEstimate
 	if deletedBytes >= minBusyCompactionBytes && float64(deletedBytes) > busyGarbageRatio*float64(diskBytes) {
-		return e.compactRanges(ctx, keyRange{makeMetadataKey(tagGarbage), makeTagRange(tagVersion).end})
+		return r.engine.compactor.compactRanges(ctx, keyRange{makeMetadataKey(tagGarbage), makeTagRange(tagVersion).end})
 	}
 	return nil
 }
 
-func (e *Engine) isReclaimable(garbageBytes, diskBytes uint64) bool {
-	return min(garbageBytes, diskBytes) >= minReclaimBytes && float64(garbageBytes) >= e.getThoroughGarbageRatio()*float64(diskBytes)
+func (r *reclaimer) isReclaimable(garbageBytes, diskBytes uint64) bool {
+	return min(garbageBytes, diskBytes) >= minReclaimBytes && float64(garbageBytes) >= r.getThoroughGarbageRatio()*float64(diskBytes)
 }
 
 // isThorough reports that few puts arrive, so the disk has time for compactions.
-func (e *Engine) isThorough() bool { return e.space.isIdle() || e.options.IsDiskFull() }
+func (r *reclaimer) isThorough() bool { return r.isIdle() || r.engine.options.Space.IsFull() }
 
-func (e *Engine) getThoroughGarbageRatio() float64 {
-	if e.options.IsDiskFull() {
+func (r *reclaimer) getThoroughGarbageRatio() float64 {
+	if r.engine.options.Space.IsFull() {
 		return fullGarbageRatio
 	}
 	return idleGarbageRatio
@@ -162,25 +164,25 @@ func estimateGarbage(metrics *pebble.Metrics, diskBytes uint64) uint64 {
 }
 
 // compactGarbage compacts the spans with enough garbage, until writes resume.
-func (e *Engine) compactGarbage(ctx context.Context) error {
+func (r *reclaimer) compactGarbage(ctx context.Context) error {
 	hasCompacted := false
-	for _, garbage := range e.space.listSpans() {
-		if !e.isThorough() {
+	for _, garbage := range r.listSpans() {
+		if !r.isThorough() {
 			return nil
 		}
 		if garbage.byteCount < minReclaimBytes {
 			continue
 		}
-		size, err := e.EstimateSize(garbage.span)
+		size, err := r.engine.EstimateSize(garbage.span)
 		if err != nil {
 			return err
 		}
-		if !e.isReclaimable(garbage.byteCount, max(size, minReclaimBytes)) {
+		if !r.isReclaimable(garbage.byteCount, max(size, minReclaimBytes)) {
 			continue
 		}
-		e.space.removeSpan(garbage.span)
-		if err := e.compactRanges(ctx, makeDataRanges(garbage.span)...); errors.Is(err, ErrNoSpace) {
-			e.space.addGarbage(garbage.span, garbage.byteCount)
+		r.removeSpan(garbage.span)
+		if err := r.engine.compactor.compactRanges(ctx, makeDataRanges(garbage.span)...); errors.Is(err, diskspace.ErrNoSpace) {
+			r.addGarbage(garbage.span, garbage.byteCount)
 		} else if err != nil {
 			return err
 		}
@@ -189,60 +191,44 @@ func (e *Engine) compactGarbage(ctx context.Context) error {
 	if !hasCompacted {
 		return nil
 	}
-	return e.compactRanges(ctx, makeTagRange(tagGarbage))
+	return r.engine.compactor.compactRanges(ctx, makeTagRange(tagGarbage))
 }
 
-// compactRanges returns ErrNoSpace if it has skipped some keys.
-func (e *Engine) compactRanges(ctx context.Context, ranges ...keyRange) (result error) {
-	// Unlike the flush within Compact, Flush returns when the disk has failed.
-	if err := e.Flush(); err != nil {
-		return err
-	}
-	for _, keys := range ranges {
-		if isComplete, err := e.compactPartitions(ctx, keys); err != nil {
-			return err
-		} else if !isComplete {
-			result = ErrNoSpace
-		}
-	}
-	return result
+func (r *reclaimer) listSpans() []garbageSpan {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.Clone(r.spans)
 }
 
-func (t *spaceTracker) listSpans() []garbageSpan {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return slices.Clone(t.spans)
-}
-
-func (t *spaceTracker) removeSpan(span keyspace.Span) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.spans = slices.DeleteFunc(t.spans, func(other garbageSpan) bool {
+func (r *reclaimer) removeSpan(span keyspace.Span) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.spans = slices.DeleteFunc(r.spans, func(other garbageSpan) bool {
 		return bytes.Equal(other.span.Start, span.Start) && bytes.Equal(other.span.End, span.End)
 	})
-	t.purgedTenants = slices.DeleteFunc(t.purgedTenants, func(purged garbageSpan) bool { return purged.span.Overlaps(span) })
+	r.purgedTenants = slices.DeleteFunc(r.purgedTenants, func(purged garbageSpan) bool { return purged.span.Overlaps(span) })
 }
 
-func (t *spaceTracker) addPurgedTenants(purged []garbageSpan) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.purgedTenants = append(t.purgedTenants, purged...)
+func (r *reclaimer) addPurgedTenants(purged []garbageSpan) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.purgedTenants = append(r.purgedTenants, purged...)
 }
 
 // takePurgedRanges empties purgedTenants and returns their key ranges, if they have more than minBytes in all.
-func (t *spaceTracker) takePurgedRanges(minBytes uint64) (ranges []keyRange) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
+func (r *reclaimer) takePurgedRanges(minBytes uint64) (ranges []keyRange) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	var totalBytes uint64
-	for _, purged := range t.purgedTenants {
+	for _, purged := range r.purgedTenants {
 		totalBytes += purged.byteCount
 	}
 	if totalBytes <= minBytes {
 		return nil
 	}
-	for _, purged := range t.purgedTenants {
+	for _, purged := range r.purgedTenants {
 		ranges = append(ranges, makeDataRanges(purged.span)...)
 	}
-	t.purgedTenants = nil
+	r.purgedTenants = nil
 	return ranges
 }

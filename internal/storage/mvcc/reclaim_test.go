@@ -101,7 +101,7 @@ func TestPurgedTenantReturnsItsSpaceBesideLightWrites(t *testing.T) {
 	load.write(func(batch *Batch) { batch.PurgeTenant(keyspace.FullSpan(), tenant) })
 	for deadline := time.Now().Add(time.Minute); load.Metrics().BlobFiles.LiveSize > keyCount*valueBytes/10; time.Sleep(10 * time.Millisecond) {
 		require.True(t, time.Now().Before(deadline), "the blob files remain\n%s", load.Metrics())
-		load.space.writtenBytes.Add(idleWriteBytes + 1)
+		load.reclaimer.writtenBytes.Add(idleWriteBytes + 1)
 		require.NoError(t, load.ReclaimSpace(t.Context()))
 	}
 	load.read(func(reader *Reader) {
@@ -178,7 +178,7 @@ func newFixtureWithPurgedTenant(t *testing.T, otherKeyCount int) (f *fixture, bl
 // reclaimBesideLightWrites returns the size of the blob files after 100 calls of ReclaimSpace, which take a node five minutes.
 func (f *fixture) reclaimBesideLightWrites() uint64 {
 	for range 100 {
-		f.space.writtenBytes.Add(idleWriteBytes + 1)
+		f.reclaimer.writtenBytes.Add(idleWriteBytes + 1)
 		require.NoError(f.t, f.ReclaimSpace(context.Background()))
 		f.waitForCompactions()
 	}

@@ -47,7 +47,8 @@ func (c *cleaning) cleanFiles(victims []fileUsage) error {
 	e := c.engine
 	relocationsByFile := map[valuefile.ID][]relocation{}
 	for len(victims) > 0 && c.shouldContinue(victims[0]) {
-		if !e.hasSpaceToCopy(uint64(victims[0].liveBytes)) {
+		// The cleaner survives ENOSPC, but a concurrent write of the log or the engine does not.
+		if uint64(victims[0].liveBytes) > e.compactor.readFreeBytes() {
 			delete(relocationsByFile, victims[0].ID)
 			victims = victims[1:] // A later file may have fewer live bytes.
 			continue

@@ -255,10 +255,10 @@ func (s *Sweep) commitBatch(batch *pebble.Batch) error {
 	if err := e.commitRemoval(batch); err != nil {
 		return err
 	}
-	e.space.addGarbage(s.span, storedBytes+separatedBytes)
+	e.reclaimer.addGarbage(s.span, storedBytes+separatedBytes)
 	e.separated.removedBytes.Add(int64(separatedBytes))
 	if hasRangeDeletion {
-		e.space.needsFlush.Store(true)
+		e.reclaimer.needsFlush.Store(true)
 	}
 	return nil
 }

@@ -15,7 +15,8 @@ const tableBufferBytes = 256 << 10
 // filling the buffer takes a compaction several milliseconds.
 type tableFS struct {
 	vfs.FS
-	pace func(vfs.DiskWriteCategory)
+	pace      func(vfs.DiskWriteCategory)
+	compactor *compactor
 }
 
 func (fs *tableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -23,7 +24,11 @@ func (fs *tableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 	if err != nil || !isTableOrBlobFile(name) {
 		return file, err
 	}
-	return &tableFile{File: file, buffer: bufio.NewWriterSize(file, tableBufferBytes), pace: func() { fs.pace(category) }}, nil
+	buffered := &tableFile{File: file, buffer: bufio.NewWriterSize(file, tableBufferBytes), pace: func() { fs.pace(category) }}
+	if category == compactionCategory {
+		return &compactionFile{tableFile: buffered, compactor: fs.compactor, isBlobFile: strings.HasSuffix(name, blobFileSuffix)}, nil
+	}
+	return buffered, nil
 }
 
 func isTableOrBlobFile(name string) bool {

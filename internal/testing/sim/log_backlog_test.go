@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/internal/kvclient"
-	"github.com/driftproof/driftproof/internal/testing/knownissue"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -95,7 +94,7 @@ func TestShardAcceptsPutsBesideOneFullFollower(t *testing.T) {
 		require.True(c, client.Write(tenant, "key", Write{IsDelete: true}).IsServed())
 		result := client.Write(tenant, "key", Write{})
 		require.Contains(c, []wire.Code{wire.Code_CODE_OK, wire.Code_CODE_DISK_FULL}, result.Code)
-		require.True(knownissue.ExpectFailure(t), result.IsServed(), "a put is refused although two of three replicas have space")
+		require.True(c, result.IsServed(), "a put is refused although two of three replicas have space")
 	})
 }
 

@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/driftproof/driftproof/internal/testing/knownissue"
 )
 
 func TestSmallSnapshotThatExceedsTheFreeSpaceIsNotStaged(t *testing.T) {
@@ -37,7 +35,7 @@ func TestFullFollowerTakesTheSnapshotOfALeaderThatReachesNoOtherVoter(t *testing
 		require.Zero(c, countStoredVersions(lagging, tenant, "0"))
 		c.GetLink(c.Nodes[0], c.Nodes[1]).IsCut, c.GetLink(c.Nodes[1], c.Nodes[0]).IsCut = true, true
 		isCommitted := isTrueWithin(c, 30*time.Second, func() bool { return client.Write(tenant, "key", Write{IsDelete: true}).IsServed() })
-		require.True(knownissue.ExpectFailure(t), isCommitted, "no delete commits although the leader reaches the full follower")
+		require.True(c, isCommitted, "no delete commits although the leader reaches the full follower")
 
 		// The same snapshot fits once the follower itself misses a voter.
 		c.Nodes[1].Kill()
@@ -71,7 +69,7 @@ func TestFollowerBelowHalfOfItsReserveTakesASnapshotThatFreesSpace(t *testing.T)
 
 func TestFullFollowerFreesDeletesBesidePutsThatDoNotFit(t *testing.T) {
 	runScenario(t, Config{}, func(c *Cluster) {
-		require.True(knownissue.ExpectFailure(t), isDeletedValueFreed(c, 1920<<10, 900<<10), "with 0.9 MiB free, the node refuses a snapshot that replaces 2 MiB with 1.9 MiB")
+		require.True(c, isDeletedValueFreed(c, 1920<<10, 900<<10), "with 0.9 MiB free, the node refuses a snapshot that replaces 2 MiB with 1.9 MiB")
 	})
 }
 
@@ -99,7 +97,7 @@ func TestFullFollowerFreesTheRightHalfOfAMissedSplit(t *testing.T) {
 		c.Sleep(30 * time.Second) // The other nodes truncate their logs.
 		reportFreeSpace(lagging, 4<<20, 10<<20)
 		c.HealNetwork()
-		require.True(knownissue.ExpectFailure(t), isKeyRemovedWithin(lagging, tenant, lastKey, 30*time.Second),
+		require.True(c, isKeyRemovedWithin(lagging, tenant, lastKey, 30*time.Second),
 			"the snapshot that frees 2 MiB waits for that of the left half, which adds 1 MiB")
 
 		defer reportFreeSpace(lagging, 9<<20, 10<<20)()
@@ -129,7 +127,7 @@ func TestDelayedAppendsDoNotExceedTheFreeSpace(t *testing.T) {
 	})
 	t.Run("delayed", func(t *testing.T) {
 		runScenario(t, Config{}, func(c *Cluster) {
-			require.Less(knownissue.ExpectFailure(t), measureWrittenBytes(c, Link{BulkDelay: 5 * time.Second}), freeBytes)
+			require.Less(c, measureWrittenBytes(c, Link{BulkDelay: 5 * time.Second}), freeBytes)
 		})
 	})
 }

@@ -1,7 +1,6 @@
 package mvcc
 
 import (
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,16 +13,8 @@ import (
 func TestBlobFileRewritesWaitWhileAReaderPinsTheirInputs(t *testing.T) {
 	t.Parallel()
 	const keyCount = 6400
-	var isFull atomic.Bool
-	var availableBytes atomic.Uint64
-	availableBytes.Store(1 << 30)
-	f := newFixture(t, Options{MemoryBytes: 8 << 20, IsDiskFull: isFull.Load})
-	require.NoError(t, f.Close())
-	options := f.config
-	options.FS = limitedFS{f.fs, &availableBytes}
-	var err error
-	f.Engine, err = Open(testDirectory, options)
-	require.NoError(t, err)
+	space := newLimitedSpace(1<<30, false)
+	f := newFixture(t, Options{MemoryBytes: 8 << 20, Space: space})
 
 	// A tenth of each blob file becomes garbage, which is below busyGarbageRatio.
 	load := newOverwriteLoad(f, keyCount, 900)
@@ -36,27 +27,47 @@ func TestBlobFileRewritesWaitWhileAReaderPinsTheirInputs(t *testing.T) {
 		}
 	})
 	f.sweepAll(testShard, keyspace.FullSpan(), hlc.Max)
-	require.NoError(t, f.compactRanges(t.Context(), keyRange{[]byte{0}, []byte{0xff, 0}}))
+	require.NoError(t, f.compactor.compactRanges(t.Context(), keyRange{[]byte{0}, []byte{0xff, 0}}))
 	f.waitForCompactions()
 	// Otherwise a compaction of these spans would resume the rewrites.
-	for _, garbage := range f.space.listSpans() {
-		f.space.removeSpan(garbage.span)
+	for _, garbage := range f.reclaimer.listSpans() {
+		f.reclaimer.removeSpan(garbage.span)
 	}
 
 	initialBlobFiles := f.Metrics().BlobFiles
 	garbageBytes := initialBlobFiles.ValueSize - initialBlobFiles.ReferencedValueSize
 	getRemovedBytes := func() uint64 { return initialBlobFiles.ValueSize - f.Metrics().BlobFiles.ValueSize }
 	f.read(func(*Reader) {
-		availableBytes.Store(1)
-		isFull.Store(true)
+		space.availableBytes.Store(1)
+		space.isFull.Store(true)
 		require.NoError(t, f.Flush())
 		require.Eventually(t, func() bool { return getRemovedBytes() > 0 }, time.Minute, time.Millisecond)
 		f.waitForCompactions()
 		require.Less(t, getRemovedBytes(), garbageBytes/2, "expected a rewrite of one of %d files", initialBlobFiles.LiveCount)
 	})
 
-	availableBytes.Store(1 << 20)
+	space.availableBytes.Store(1 << 20)
 	require.Eventually(t, func() bool {
 		return f.ReclaimSpace(t.Context()) == nil && getRemovedBytes() >= garbageBytes*9/10
 	}, time.Minute, time.Millisecond, "the rewrites must resume without writes")
+}
+
+func TestCompactionWithoutSpaceIsCancelledAndRepeated(t *testing.T) {
+	t.Parallel()
+	for _, valueBytes := range []int{200, 900} { // The larger values move from the staged tables to blob files.
+		source, space := newFixture(t, Options{ManualFlush: true}), newLimitedSpace(0, true)
+		source.write(func(batch *Batch) { batch.PutState(makeState(testShard, keyspace.FullSpan(), 1)) })
+		newOverwriteLoad(source, 6400, valueBytes)
+		f := newFixture(t, Options{MemoryBytes: 8 << 20, Space: space})
+		for range 2 {
+			require.NoError(t, f.stageShard(source.exportShard(testShard)).Install(keyspace.FullSpan()))
+		}
+		finished := make(chan error)
+		go func() { finished <- f.db.Compact(t.Context(), []byte{0}, []byte{0xff, 0}, false) }()
+		require.Eventually(t, func() bool { return f.Metrics().Compact.CancelledCount > 0 }, time.Minute, time.Millisecond)
+		space.availableBytes.Store(1 << 30)
+		require.NoError(t, <-finished)
+		require.NoError(t, f.Flush())
+		require.Equal(t, source.computeChecksum(hlc.Max), f.computeChecksum(hlc.Max))
+	}
 }

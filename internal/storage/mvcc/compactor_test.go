@@ -6,14 +6,15 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/internal/base/hlc"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
-	"github.com/driftproof/driftproof/internal/testing/knownissue"
+	"github.com/driftproof/driftproof/internal/storage/diskspace"
 )
 
 // The reserve is at most a quarter of the volume, so a full disk has at most a third of its data's size free.
@@ -33,7 +34,7 @@ func TestCleanupNeedsNoMoreSpaceThanTheReserve(t *testing.T) {
 	})
 	load := newOverwriteLoad(f, keyCount, 200)
 	f.sweepAll(testShard, keyspace.FullSpan(), hlc.Max)
-	require.NoError(t, f.compactRanges(t.Context(), keyRange{[]byte{0}, []byte{0xff, 0}}))
+	require.NoError(t, f.compactor.compactRanges(t.Context(), keyRange{[]byte{0}, []byte{0xff, 0}}))
 	f.write(func(batch *Batch) {
 		for number := 1; number <= keyCount; number++ {
 			if number/64%4 == 0 {
@@ -59,25 +60,34 @@ func TestFullDiskReturnsATwentiethOfItsValues(t *testing.T) {
 	require.Less(t, f.valueFiles.Size(), initialBytes)
 }
 
-// limitedFS reports availableBytes as its free space.
-type limitedFS struct {
-	vfs.FS
-	availableBytes *atomic.Uint64
+// limitedSpace is a disk with availableBytes and reserveBytes.
+type limitedSpace struct {
+	availableBytes, reserveBytes atomic.Uint64
+	isFull                       atomic.Bool
+	// update, if set, precedes each read of availableBytes.
+	update func()
 }
 
-func (l limitedFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	return vfs.DiskUsage{AvailBytes: l.availableBytes.Load(), TotalBytes: 1 << 30}, nil
+func newLimitedSpace(availableBytes uint64, isFull bool) *limitedSpace {
+	space := new(limitedSpace)
+	space.availableBytes.Store(availableBytes)
+	space.isFull.Store(isFull)
+	return space
 }
 
-// newLimitedLoad returns about 7 MB of compacted tables, on a disk with the given free space.
-func newLimitedLoad(t *testing.T, availableBytes *atomic.Uint64, isFull bool) *overwriteLoad {
-	f := newFixture(t, Options{MemoryBytes: 2 << 20, ManualFlush: true, IsDiskFull: func() bool { return isFull }})
-	require.NoError(t, f.Close())
-	options := f.config
-	options.FS = limitedFS{f.fs, availableBytes}
-	var err error
-	f.Engine, err = Open(testDirectory, options)
-	require.NoError(t, err)
+func (l *limitedSpace) IsFull() bool { return l.isFull.Load() }
+
+func (l *limitedSpace) ReadFreeBytes(class diskspace.Class) uint64 {
+	if l.update != nil {
+		l.update()
+	}
+	return diskspace.Usage{AvailableBytes: l.availableBytes.Load(), TotalBytes: 4*l.reserveBytes.Load() + 1}.GetFreeBytes(class)
+}
+
+// newLimitedLoad returns about 7 MB of compacted tables, and then gives space to their engine.
+func newLimitedLoad(t *testing.T, space *limitedSpace) *overwriteLoad {
+	f := newFixture(t, Options{MemoryBytes: 2 << 20, ManualFlush: true, Space: space})
+	defer space.availableBytes.Store(space.availableBytes.Swap(1 << 30))
 	load := newOverwriteLoad(f, limitedKeyCount, 200)
 	f.sweepAll(testShard, keyspace.FullSpan(), hlc.Max)
 	require.NoError(t, f.Flush())
@@ -102,18 +112,21 @@ func (l *overwriteLoad) deleteShare(divisor int) {
 
 func TestNewTablesEndAtPartitionsOfTheFreeSpace(t *testing.T) {
 	t.Parallel()
-	var availableBytes atomic.Uint64
-	availableBytes.Store(compactionDivisor * minPartitionBytes)
-	load := newLimitedLoad(t, &availableBytes, false)
+	space := newLimitedSpace(compactionDivisor*minPartitionBytes, false)
+	load := newLimitedLoad(t, space)
 	require.NoError(t, load.ReclaimSpace(t.Context()))
-	_, concurrency := load.getCompactionConcurrency()
+	_, concurrency := load.compactor.getConcurrency()
 	require.Equal(t, 1, concurrency)
 	load.deleteShare(500)
-	tables, totalBytes, err := load.listTables()
+	tables, totalBytes, err := load.compactor.listTables()
 	require.NoError(t, err)
 	for _, table := range tables {
-		overlappedBytes, err := load.sumTableBytes(table.keyRange)
+		levels, err := load.db.SSTables(pebble.WithKeyRangeFilter(table.start, table.end))
 		require.NoError(t, err)
+		var overlappedBytes uint64
+		for _, overlapped := range slices.Concat(levels...) {
+			overlappedBytes += overlapped.Size
+		}
 		require.Less(t, overlappedBytes, totalBytes/3, "a table of level %d", table.level)
 	}
 }
@@ -144,38 +157,36 @@ func TestInclusiveEndIsAValidKeyAboveAllLowerKeys(t *testing.T) {
 
 func TestCompactionWaitsForFreeSpace(t *testing.T) {
 	t.Parallel()
-	var availableBytes atomic.Uint64
-	load := newLimitedLoad(t, &availableBytes, true)
+	space := newLimitedSpace(0, true)
+	load := newLimitedLoad(t, space)
 	initialBytes := load.measureFileBytes()
 	load.deleteShare(2)
 	compactionCount := load.Metrics().Compact.Count
 	require.NoError(t, load.ReclaimSpace(t.Context()))
 	require.Equal(t, compactionCount, load.Metrics().Compact.Count)
-	availableBytes.Store(1 << 30)
+	space.availableBytes.Store(1 << 30)
 	load.reclaimUntil(initialBytes * 3 / 4)
 }
 
 func TestFullDiskFreesTablesThatWereWrittenWithMoreSpace(t *testing.T) {
 	t.Parallel()
-	var availableBytes atomic.Uint64
-	availableBytes.Store(1 << 30)
-	load := newLimitedLoad(t, &availableBytes, true)
-	tables, _, err := load.listTables()
+	space := newLimitedSpace(1<<30, true)
+	load := newLimitedLoad(t, space)
+	tables, _, err := load.compactor.listTables()
 	require.NoError(t, err)
 	largest := slices.MaxFunc(tables, func(a, b tableExtent) int { return cmp.Compare(a.byteCount, b.byteCount) })
 	// A copy of that table fits, but would leave less than a quarter of the reserve.
-	availableBytes.Store(largest.byteCount * 3 / 2)
-	load.options.GetReserveBytes = func() uint64 { return 3 * largest.byteCount }
-	hasSpace, err := load.hasSpaceToCompact(largest.keyRange)
+	space.availableBytes.Store(largest.byteCount * 3 / 2)
+	space.reserveBytes.Store(3 * largest.byteCount)
+	hasSpace, err := load.compactor.hasSpaceToCompact(largest.keyRange)
 	require.NoError(t, err)
-	require.True(knownissue.ExpectFailure(t), hasSpace, "no compaction can free the garbage of that table")
+	require.True(t, hasSpace, "no compaction can free the garbage of that table")
 }
 
 func TestFullDiskCompactsASmallShareOfGarbage(t *testing.T) {
 	t.Parallel()
-	var availableBytes atomic.Uint64
-	availableBytes.Store(1 << 30)
-	load := newLimitedLoad(t, &availableBytes, true)
+	space := newLimitedSpace(1<<30, true)
+	load := newLimitedLoad(t, space)
 	require.NoError(t, load.ReclaimSpace(t.Context()))
 	initialBytes := load.Metrics().Table.Local.LiveSize
 	load.deleteShare(20)
@@ -183,84 +194,12 @@ func TestFullDiskCompactsASmallShareOfGarbage(t *testing.T) {
 	require.Less(t, load.Metrics().Table.Local.LiveSize, initialBytes*97/100)
 }
 
-func TestGrowingImportLeavesSpaceForShrinkingOnes(t *testing.T) {
-	const reserveBytes = 100 << 20
-	small, large := newFixture(t, eagerOptions), newFixture(t, eagerOptions)
-	small.write(func(batch *Batch) { batch.PutState(makeState(testShard, keyspace.FullSpan(), 1)) })
-	large.writeSparseFiles()
-	var availableBytes atomic.Uint64
-	for _, f := range []*fixture{small, large} {
-		require.NoError(t, f.Flush())
-		f.options.FS, f.options.GetReserveBytes = limitedFS{f.fs, &availableBytes}, func() uint64 { return reserveBytes }
-	}
-	growing, shrinking := small.stageDifference(large.exportShard(testShard)), large.stageDifference(small.exportShard(testShard))
-	defer growing.Abort()
-	defer shrinking.Abort()
-	for percent, expected := range map[uint64][2]bool{80: {true, true}, 70: {false, true}, 45: {false, true}, 9: {false, true}, 8: {false, false}} {
-		availableBytes.Store(reserveBytes * percent / 100)
-		require.Equal(t, expected, [2]bool{growing.FitsInReserve(), shrinking.FitsInReserve()}, "%d%% of the reserve is free", percent)
-	}
-	shrinking.Abort()
-	nonDifferential := large.stageShard(small.exportShard(testShard))
-	defer nonDifferential.Abort()
-	require.False(t, nonDifferential.IsDifferential())
-	for staged, floorBytes := range map[*Import]uint64{growing: reserveBytes * 3 / 4, nonDifferential: reserveBytes / 2} {
-		availableBytes.Store(floorBytes)
-		require.True(t, staged.FitsInReserve(), "at the floor of %d bytes", floorBytes)
-		availableBytes.Store(floorBytes - 1)
-		require.False(t, staged.FitsInReserve(), "below the floor of %d bytes", floorBytes)
-	}
-}
-
-func TestImportOfFewerCompressibleValuesCountsAsShrinking(t *testing.T) {
-	const reserveBytes = 100 << 20
-	for _, valueBytes := range []int{500, 20_000} {
-		source, target := newFixture(t, eagerOptions), newFixture(t, eagerOptions)
-		source.write(func(batch *Batch) { batch.PutState(makeState(testShard, keyspace.FullSpan(), 1)) })
-		for index := range 1000 {
-			target.put(formatTestKey(index), 1, make([]byte, valueBytes))
-			if index%5 > 0 {
-				source.put(formatTestKey(index), 1, make([]byte, valueBytes))
-			}
-		}
-		for _, f := range []*fixture{source, target} {
-			f.sweepAll(testShard, keyspace.FullSpan(), 1)
-			require.NoError(t, f.Flush())
-		}
-		var availableBytes atomic.Uint64
-		availableBytes.Store(reserveBytes * 70 / 100)
-		target.options.FS, target.options.GetReserveBytes = limitedFS{target.fs, &availableBytes}, func() uint64 { return reserveBytes }
-		staged := target.stageDifference(source.exportShard(testShard))
-		require.True(t, staged.FitsInReserve(), "%d bytes replace %d", staged.receivedBytes, staged.storedBytes)
-		staged.Abort()
-	}
-}
-
-func TestShrinkingImportLeavesMostOfTheRemainingReserve(t *testing.T) {
-	t.Parallel()
-	source, target := newFixture(t, eagerOptions), newFixture(t, eagerOptions)
-	source.write(func(batch *Batch) { batch.PutState(makeState(testShard, keyspace.FullSpan(), 1)) })
-	source.putLogged(formatTestKey(0), 1)
-	target.writeSparseFiles()
-	require.NoError(t, target.Flush())
-	staged := target.stageDifference(source.exportShard(testShard))
-	defer staged.Abort()
-	stagedBytes := staged.GetStagedBytes()
-	var availableBytes atomic.Uint64
-	target.options.FS, target.options.GetReserveBytes = limitedFS{target.fs, &availableBytes}, func() uint64 { return 32 * stagedBytes }
-	availableBytes.Store(4 * stagedBytes)
-	require.True(t, staged.FitsInReserve())
-	availableBytes.Store(4*stagedBytes - 1)
-	require.False(t, staged.FitsInReserve())
-}
-
-func TestCompactionFreesSpaceAtTheFloorOfImports(t *testing.T) {
+func TestCompactionFreesSpaceAtTheFloorOfReplication(t *testing.T) {
 	t.Parallel()
 	const reserveBytes = 96 << 20
-	var availableBytes atomic.Uint64
-	availableBytes.Store(reserveBytes / 12)
-	load := newLimitedLoad(t, &availableBytes, true)
-	load.options.GetReserveBytes = func() uint64 { return reserveBytes }
+	space := newLimitedSpace(reserveBytes/8, true)
+	load := newLimitedLoad(t, space)
+	space.reserveBytes.Store(reserveBytes)
 	require.NoError(t, load.ReclaimSpace(t.Context()))
 	initialBytes := load.Metrics().Table.Local.LiveSize
 	load.deleteShare(20)
@@ -281,11 +220,10 @@ func TestCleanerStartsNoCopyThatExceedsTheFreeSpace(t *testing.T) {
 	f := newFixture(t, eagerOptions)
 	// The first file has no live value, and the second has lost one.
 	f.writeSegments(2, func(index int) bool { return index <= valuesPerSegment })
-	var availableBytes atomic.Uint64
-	f.options.FS, f.options.GetReserveBytes = limitedFS{f.fs, &availableBytes}, func() uint64 { return 1 << 30 }
-	availableBytes.Store(testValueBytes)
+	space := newLimitedSpace(testValueBytes, false)
+	f.options.Space = space
 	require.Equal(t, 1, f.cleanWithHost(makeCleanerHost(0)))
-	availableBytes.Store(2 * valuesPerSegment * testValueBytes)
+	space.availableBytes.Store(2 * valuesPerSegment * testValueBytes)
 	require.Equal(t, 1, f.cleanWithHost(makeCleanerHost(0)))
 }
 
@@ -296,26 +234,28 @@ func TestCompactionsOfABacklogOfSmallValuesStayWithinTheFreeSpace(t *testing.T) 
 	f := newFixture(t, Options{MemoryBytes: 16 << 20})
 	load := newOverwriteLoad(f, limitedKeyCount, 240)
 	f.sweepAll(testShard, keyspace.FullSpan(), hlc.Max)
-	require.NoError(t, f.compactRanges(t.Context(), keyRange{[]byte{0}, []byte{0xff, 0}}))
+	require.NoError(t, f.compactor.compactRanges(t.Context(), keyRange{[]byte{0}, []byte{0xff, 0}}))
 	require.NoError(t, f.Close())
 
 	capacityBytes := f.measureFileBytes() * 165 / 100
-	var availableBytes atomic.Uint64
+	space := new(limitedSpace)
+	space.reserveBytes.Store(uint64(capacityBytes / 4))
 	var isExhausted atomic.Bool
 	updateAvailableBytes := func() {
 		byteCount := max(capacityBytes-f.measureFileBytes(), 0)
-		if availableBytes.Store(uint64(byteCount)); byteCount == 0 {
+		if space.availableBytes.Store(uint64(byteCount)); byteCount == 0 {
 			isExhausted.Store(true)
 		}
 	}
-	updateAvailableBytes()
+	space.update = updateAvailableBytes
 	options := f.config
-	options.FS = limitedFS{errorfs.Wrap(f.fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+	options.Space = space
+	options.FS = errorfs.Wrap(f.fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
 			updateAvailableBytes()
 		}
 		return nil
-	})), &availableBytes}
+	}))
 	var err error
 	f.Engine, err = Open(testDirectory, options)
 	require.NoError(t, err)
@@ -329,8 +269,12 @@ func TestCompactionsOfABacklogOfSmallValuesStayWithinTheFreeSpace(t *testing.T) 
 			}
 		})
 		require.NoError(t, f.Flush())
-		f.waitForCompactions()
+		cancelledCount := f.Metrics().Compact.CancelledCount
+		require.Eventually(t, func() bool {
+			compactions := f.Metrics().Compact
+			return compactions.NumInProgress == 0 || compactions.CancelledCount > cancelledCount
+		}, time.Minute, time.Millisecond)
 	}
 	require.Less(t, f.Metrics().Table.Local.LiveSize, uint64(capacityBytes))
-	require.False(knownissue.ExpectFailure(t), isExhausted.Load(), "the files exceeded the capacity of %d bytes", capacityBytes)
+	require.False(t, isExhausted.Load(), "the files exceeded the capacity of %d bytes", capacityBytes)
 }

@@ -1,0 +1,39 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/driftproof/driftproof/internal/base/clusterversion"
+	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// checkSpace returns the code with which the leader refuses puts, or CODE_OK (S11).
+func (r *Replica) checkSpace() wire.Code {
+	switch {
+	case !slices.ContainsFunc(r.state.Shard.Replicas, func(member *wire.Replica) bool { return member.IsVoter() && r.Member.IsDiskFull(member) }):
+		return wire.Code_CODE_OK
+	// A follower of an earlier build takes new entries whatever its free space is.
+	case !r.Member.HasQuorumWithSpace(0) || !r.config.VersionGate.IsActive(clusterversion.Extended):
+		return wire.Code_CODE_DISK_FULL
+	case r.host.Conditions().IsDiskFull:
+		return wire.Code_CODE_UNAVAILABLE // The leader is about to hand over, and the client repeats the put.
+	}
+	return wire.Code_CODE_OK
+}
+
+// RemoveFullVoter starts the removal of a voter that has asked for it, if this replica leads and the others have a majority with space.
+// The voter repeats its request, so the outcome is not reported.
+func (r *Replica) RemoveFullVoter(id keyspace.ReplicaID) {
+	shard, start := r.state.Shard, r.view.Span.Start
+	if member := shard.FindByID(id); r.leader.isServing() && member.IsVoter() && shard.IsStable() && r.Member.HasQuorumWithSpace(id) {
+		r.config.Logger.Warn("removing a replica from a node without space for it", "shard", shard.ShardId, "from_node", member.NodeId)
+		r.leader.writes = append(r.leader.writes, &Call{
+			Request: &wire.Request{
+				Operation: wire.Operation_OPERATION_CHANGE_REPLICAS, ShardId: shard.ShardId, Generation: shard.Generation, RemoveNodeId: member.NodeId,
+				TenantId: uint64(start.Tenant()), Key: start.UserKey(),
+			},
+			Deadline: r.now() + parkTimeout, Respond: func(*Call, *wire.Response) {},
+		})
+	}
+}

@@ -1,0 +1,133 @@
+// Package diskspace divides the free space of a node's volume among its writers (S6).
+//
+// Each writer belongs to a Class, and stops at that class's floor. The floors descend, so the work that
+// frees space still fits after all work that takes space has stopped.
+package diskspace
+
+import (
+	"errors"
+	"math"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// SampleInterval is the time between two calls of Allocator.Sample.
+	SampleInterval = 250 * time.Millisecond
+	// An allocation counts copyCount times, for the log and for the engine, until pendingSampleCount samples have passed.
+	copyCount, pendingSampleCount    = 2, 4
+	minReserveBytes, maxReserveBytes = 1 << 30, 16 << 30
+	// maxCleanupFloorBytes is one log segment.
+	maxCleanupFloorBytes = 16 << 20
+)
+
+// ErrNoSpace ends work that would pass the floor of its class.
+var ErrNoSpace = errors.New("the disk has too little free space")
+
+// Class is a kind of work. Flushes and the log entries in flight have no class, and use what Cleanup leaves.
+type Class int
+
+const (
+	// Optional work never makes the disk full: a new replica, or log that is kept for other nodes.
+	Optional Class = iota
+	// Replication keeps a voter current. Below its floor the node's followers are paused.
+	Replication
+	// Quorum is replication that the shard's majority needs, or that has no puts.
+	Quorum
+	// Cleanup copies live data in order to free garbage.
+	Cleanup
+)
+
+// Usage is the state of a volume. It is zero if the file system has no capacity to report.
+type Usage struct {
+	AvailableBytes, TotalBytes uint64
+}
+
+// ReserveBytes returns the free space below which the disk is full: 1% of the volume, between 1 and 16 GiB,
+// but no more than a quarter of the volume.
+func (u Usage) ReserveBytes() uint64 {
+	return min(max(u.TotalBytes/100, minReserveBytes), maxReserveBytes, u.TotalBytes/4)
+}
+
+// GetFreeBytes returns the space above the floor of class. It is unlimited on a volume without a capacity.
+func (u Usage) GetFreeBytes(class Class) uint64 {
+	if u.TotalBytes == 0 {
+		return math.MaxUint64
+	}
+	reserve := u.ReserveBytes()
+	floors := [...]uint64{Optional: reserve / 8 * 9, Replication: reserve / 4 * 3, Quorum: reserve / 8, Cleanup: min(reserve/16, maxCleanupFloorBytes)}
+	return subtractBytes(u.AvailableBytes, floors[class])
+}
+
+func subtractBytes(minuend, subtrahend uint64) uint64 { return minuend - min(minuend, subtrahend) }
+
+// Allocator is safe for concurrent use, except that calls of Sample must not overlap.
+type Allocator struct {
+	fileSystem vfs.FS
+	path       string
+	usage      atomic.Pointer[Usage]
+	isFull     atomic.Bool
+	// allocatedBytes only rises. The last sample is assumed to include settledBytes <= allocatedBytes.
+	allocatedBytes, settledBytes atomic.Uint64
+	// history holds allocatedBytes at the last samples, oldest first.
+	history [pendingSampleCount]uint64
+}
+
+// New returns the allocator of the volume that holds path. Allocate refuses nothing before the first Sample.
+func New(fileSystem vfs.FS, path string) *Allocator {
+	a := &Allocator{fileSystem: fileSystem, path: path}
+	a.usage.Store(new(Usage))
+	return a
+}
+
+func (a *Allocator) readUsage() (Usage, error) {
+	usage, err := a.fileSystem.GetDiskUsage(a.path)
+	if errors.Is(err, vfs.ErrUnsupported) {
+		return Usage{}, nil
+	}
+	return Usage{AvailableBytes: usage.AvailBytes, TotalBytes: usage.TotalBytes}, err
+}
+
+// Sample reads the state of the volume. A full disk stays full until Optional work fits, so that temporary files do not toggle the state.
+func (a *Allocator) Sample() error {
+	usage, err := a.readUsage()
+	if err != nil {
+		return err
+	}
+	a.usage.Store(&usage)
+	a.isFull.Store(usage.AvailableBytes < usage.ReserveBytes() || (a.IsFull() && usage.GetFreeBytes(Optional) == 0))
+	a.settledBytes.Store(a.history[0])
+	copy(a.history[:], a.history[1:])
+	a.history[pendingSampleCount-1] = a.allocatedBytes.Load()
+	return nil
+}
+
+// GetUsage returns the last sample.
+func (a *Allocator) GetUsage() Usage { return *a.usage.Load() }
+
+// IsFull reports whether the node is in its reserve, and so counts toward no majority that accepts puts.
+func (a *Allocator) IsFull() bool { return a.isFull.Load() }
+
+// GetFreeBytes returns what class may take, according to the last sample and the recent allocations.
+func (a *Allocator) GetFreeBytes(class Class) uint64 {
+	settledBytes := a.settledBytes.Load()
+	return subtractBytes(a.GetUsage().GetFreeBytes(class), copyCount*(a.allocatedBytes.Load()-settledBytes))
+}
+
+// Allocate reports whether byteCount bytes of log entries fit into class, and if so counts them.
+func (a *Allocator) Allocate(class Class, byteCount uint64) bool {
+	fits := byteCount <= a.GetFreeBytes(class)
+	if fits {
+		a.allocatedBytes.Add(byteCount)
+	}
+	return fits
+}
+
+// ReadFreeBytes asks the file system what class may take now. It is for a writer of large files, which calls it between its writes.
+// Sample reports a failure of the file system.
+func (a *Allocator) ReadFreeBytes(class Class) uint64 {
+	usage, _ := a.readUsage()
+	return usage.GetFreeBytes(class)
+}

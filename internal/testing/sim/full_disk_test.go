@@ -1,0 +1,138 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftproof/driftproof/internal/kvclient"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// putUntil requires that every put succeeds, and reports whether isDone held within timeout.
+func putUntil(client *Client, tenant kvclient.TenantInfo, timeout time.Duration, isDone func() bool) bool {
+	c := client.cluster
+	for deadline := c.now + timeout; c.now < deadline; c.Sleep(100 * time.Millisecond) {
+		result := client.Write(tenant, fmt.Sprint("key", c.now%7), Write{PaddingBytes: 1 << 10})
+		require.True(c, result.IsServed(), "a put got %v", result.Code)
+		if isDone() {
+			return true
+		}
+	}
+	return false
+}
+
+func isNever() bool { return false }
+
+// findMember returns node's replica in the shard of "key", according to the shard's leader.
+func findMember(node *Node, tenant kvclient.TenantInfo) *wire.Replica {
+	descriptor, _ := node.cluster.Locate(tenant.ID, "key")
+	return descriptor.FindByNode(node.id)
+}
+
+func TestLeaderWithAFullDiskHandsOverWithoutRefusingAPut(t *testing.T) {
+	runScenario(t, Config{}, func(c *Cluster) {
+		client, tenant, full := createTenantWithKey(c)
+		full.SetDiskFull(true)
+		putUntil(client, tenant, 3*time.Second, isNever)
+		_, leader := c.Locate(tenant.ID, "key")
+		require.NotEqual(c, full.id, leader.id)
+	})
+}
+
+func TestPutsAreRefusedOnceTheMajorityNeedsAFullNode(t *testing.T) {
+	for name, injectFault := range map[string]func(*Node) (undo func()){
+		"down": func(node *Node) func() { node.Kill(); return node.Start },
+		"full": func(node *Node) func() { return reportFreeSpace(node, 6<<20, 10<<20) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, retainingConfig, func(c *Cluster) {
+				client, tenant, _ := createTenantWithKey(c)
+				client.MustLead(tenant.ID, "key", c.Nodes[0])
+				defer reportFreeSpace(c.Nodes[2], 6<<20, 10<<20)()
+				putUntil(client, tenant, 5*time.Second, isNever)
+				defer injectFault(c.Nodes[1])()
+				waitForDeleteCommit(client, tenant)
+				c.Sleep(time.Minute)
+				require.Equal(c, wire.Code_CODE_DISK_FULL, client.Write(tenant, "key", Write{}).Code)
+				require.True(c, findMember(c.Nodes[2], tenant).IsVoter(), "a voter that the majority needs was removed")
+				require.True(c, isKeyRemovedWithin(c.Nodes[2], tenant, "key", time.Minute))
+			})
+		})
+	}
+}
+
+func TestPausedReplicaIsRemovedAndReplaced(t *testing.T) {
+	for _, nodeCount := range []int{3, 4} {
+		t.Run(fmt.Sprint(nodeCount, " nodes"), func(t *testing.T) {
+			runScenario(t, Config{NodeCount: nodeCount, ZoneCount: nodeCount}, func(c *Cluster) {
+				client, tenant, full := createTenantWithKey(c)
+				waitForStoredVersions(c, tenant, "key", 1)
+				full.SetDiskFull(true)
+				require.False(c, putUntil(client, tenant, 10*time.Second, func() bool { return findMember(full, tenant) == nil }))
+				require.True(c, putUntil(client, tenant, 20*time.Second, func() bool {
+					if countStoredVersions(full, tenant, "key") > 0 {
+						return false
+					}
+					require.False(c, findMember(full, tenant).IsVoter(), "a voter has discarded its data")
+					return true
+				}), "the node keeps a replica that cannot catch up")
+				full.SetDiskFull(nodeCount > 3)
+				require.True(c, putUntil(client, tenant, time.Minute, func() bool {
+					descriptor, _ := c.Locate(tenant.ID, "key")
+					return len(descriptor.GetReplicas()) == 3 && descriptor.IsStable()
+				}), "the shard has not regained its third voter")
+			})
+		})
+	}
+}
+
+func TestFullNodeRemovesNoMoreReplicasThanItMust(t *testing.T) {
+	const shardCount = 4
+	runScenario(t, Config{}, func(c *Cluster) {
+		client, tenant, _ := createTenantWithKey(c)
+		full := c.Nodes[2]
+		writeShards := func(write Write) (replicaCount int) {
+			for index := range shardCount {
+				require.True(c, client.Write(tenant, fmt.Sprint(index, "/key"), write).IsServed())
+				if descriptor, _ := c.Locate(tenant.ID, fmt.Sprint(index, "/key")); descriptor == nil || descriptor.FindByNode(full.id) != nil {
+					replicaCount++
+				}
+			}
+			return replicaCount
+		}
+		for index := range shardCount {
+			client.MustSplit(tenant.ID, fmt.Sprint(index))
+		}
+		writeShards(Write{PaddingBytes: 1 << 20})
+		c.Sleep(time.Second)
+		full.FlushEngine()
+		defer reportFreeSpace(full, 1<<20, 2<<20)()
+		writeShards(Write{})
+		c.Sleep(28 * time.Second)
+		require.Equal(c, shardCount-1, writeShards(Write{}))
+	})
+}
+
+func TestPowerLossDuringTheRemovalOfAPausedReplicaLosesNothing(t *testing.T) {
+	for _, role := range []wire.Role{wire.Role_ROLE_OUTGOING, wire.Role_ROLE_DEPARTING} {
+		t.Run(role.String(), func(t *testing.T) {
+			runScenario(t, Config{NetworkLatency: 10 * time.Millisecond}, func(c *Cluster) {
+				client, tenant, _ := createTenantWithKey(c)
+				full := c.Nodes[2]
+				full.SetDiskFull(true)
+				putUntil(client, tenant, 10*time.Second, isNever)
+				for deadline := c.now + 20*time.Second; findMember(full, tenant).GetRole() != role; c.Sleep(time.Millisecond) {
+					require.Less(c, c.now, deadline, "the replica never became %v", role)
+				}
+				for _, node := range c.Nodes {
+					node.CutPower(1)
+					node.Start()
+				}
+				c.WaitUntil("puts resume", func() bool { return client.Write(tenant, "key", Write{}).IsServed() })
+			})
+		})
+	}
+}
