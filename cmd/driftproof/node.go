@@ -63,6 +63,8 @@ func newNodeCommand() *cobra.Command {
 	flags.Var(&config.Memory, "memory", "target for resident memory, nearly half of it for the storage engine; under a cgroup limit, the default is half of that")
 	flags.DurationVar(&config.RepairDelay, "repair-delay", node.DefaultRepairDelay,
 		"how long a node is down before its replicas are rebuilt elsewhere")
+	flags.DurationVar(&config.LogRetention, "log-retention", node.DefaultLogRetention,
+		"how long the Raft log is kept for a node that is down, so that it needs no copy of its shards")
 	flags.Var(&config.SplitSize, "split-size", "size above which a shard splits")
 	flags.IntVar(&config.SplitRate, "split-rate", node.DefaultSplitRate, "requests a second above which a shard splits even if the load is balanced")
 	flags.DurationVar(&config.MinLease, "min-lease", node.DefaultMinLease, "shortest silence after which a busy peer counts as failed")

@@ -26,6 +26,7 @@ const (
 	DefaultGCInterval    = controller.DefaultGCInterval
 	DefaultMinLease      = lease.MinLease
 	DefaultMaxClockSkew  = controller.DefaultMaxClockSkew
+	DefaultLogRetention  = 3 * time.Minute
 	DefaultRepairDelay   = controller.DefaultRepairDelay
 	DefaultSplitSize     = ByteSize(placement.DefaultSplitBytes)
 	DefaultSplitRate     = placement.DefaultSplitRate
@@ -84,6 +85,7 @@ type Config struct {
 	SplitSize               ByteSize
 	SplitRate               int
 
+	LogRetention   time.Duration
 	ShutdownDelay  time.Duration
 	FaultInjection bool
 	Insecure       bool
@@ -127,6 +129,7 @@ func (c *Config) validate() error {
 		validateDuration("--max-clock-skew", c.MaxClockSkew, minClockSkew, maxClockSkew),
 		validateDuration("--max-token-table-age", c.MaxTokenTableAge, minTokenTableAge, maxTokenTableAge),
 		validateDuration("--repair-delay", c.RepairDelay, minPlacementDelay, maxPlacementDelay),
+		validateDuration("--log-retention", c.LogRetention, 0, maxPlacementDelay),
 		validateDuration("--shutdown-delay", c.ShutdownDelay, 0, maxShutdownDelay),
 		validateDuration("--merge-delay", c.MergeDelay, minPlacementDelay, maxPlacementDelay),
 	)

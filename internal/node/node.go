@@ -148,6 +148,7 @@ func (p *process) makeCoreConfig(pool *batchconn.Pool, bootDirectory string) cor
 		GCInterval:        p.config.GCInterval,
 		MaxClockSkew:      p.config.MaxClockSkew,
 		MinLease:          p.config.MinLease,
+		LogRetention:      p.config.LogRetention,
 		RepairDelay:       p.config.RepairDelay,
 		Placement:         placement.Policy{SplitBytes: uint64(p.config.SplitSize), SplitRate: float64(p.config.SplitRate), MergeDelay: p.config.MergeDelay},
 		WorkerCount:       (runtime.GOMAXPROCS(0) + 1) / 2,

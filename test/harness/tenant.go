@@ -189,6 +189,9 @@ func (n Tenant) FindLeader(t *testing.T, cluster *localcluster.Cluster, node *lo
 	return cluster.FindNode(DecodeBody[struct{ Leader string }](t, result).Leader)
 }
 
+// NoLogRetentionFlags lets WriteUntilLogsAreTruncated finish while a node is down.
+var NoLogRetentionFlags = []string{"--log-retention", "0s"}
+
 // WriteUntilLogsAreTruncated overwrites large keys until the log of each of nodes is smaller than
 // what was written, so that a replica which missed the writes needs a snapshot. It returns the keys.
 func (n Tenant) WriteUntilLogsAreTruncated(t *testing.T, nodes []*localcluster.Node) (written map[string]Version) {

@@ -63,7 +63,7 @@ func TestRow15NodeWithLostDiskNeverHidesAcknowledgedWrite(t *testing.T) {
 
 func TestReplicaBehindTruncatedLogCatchesUpBySnapshotAndLeads(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, localcluster.Config{})
+	f := startFixture(t, localcluster.Config{ExtraFlags: harness.NoLogRetentionFlags})
 	healthy, lagging := f.Nodes[:2], f.Nodes[2]
 	expected, deleted := f.owner.PutKeys(t, lagging, "kept-", 50, 64), f.owner.PutKeys(t, lagging, "deleted-", 50, 64)
 	beforeDeletes, past := f.owner.CreateSnapshot(t, lagging), maps.Clone(expected)

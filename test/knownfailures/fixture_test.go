@@ -64,7 +64,7 @@ func (f *fixture) withTenant(owner harness.Tenant) *fixture {
 // startCleaningFixture is startFixture with a retention of seconds.
 func startCleaningFixture(t *testing.T) *fixture {
 	t.Helper()
-	return startFixture(t, localcluster.Config{Retention: harness.ShortRetention, GCInterval: harness.ShortGCInterval})
+	return startFixture(t, localcluster.Config{Retention: harness.ShortRetention, GCInterval: harness.ShortGCInterval, ExtraFlags: harness.NoLogRetentionFlags})
 }
 
 func (f *fixture) withTimeout(timeout time.Duration) context.Context {

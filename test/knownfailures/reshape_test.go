@@ -106,7 +106,7 @@ func TestRow11CrashesDuringSplitsLeaveEqualReplicas(t *testing.T) {
 // move back afterwards. Its snapshots then overlap replicas that no longer exist elsewhere.
 func TestRow12CrashesDuringSnapshotsOverOutdatedShards(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, localcluster.Config{NodeCount: 4})
+	f := startFixture(t, localcluster.Config{NodeCount: 4, ExtraFlags: harness.NoLogRetentionFlags})
 	members, others := f.listReplicaNodes("")
 	spare := others[0]
 	lagging := members[slices.IndexFunc(members, func(node *localcluster.Node) bool { return node.Zone == spare.Zone })]

@@ -217,7 +217,7 @@ func TestClientConnectsWithADirectoryAbove64MiB(t *testing.T) {
 	require.Greater(t, len(shards), 32*265)
 }
 
-func TestNodeWith4000ShardsCatchesUpWithinTwoMinutes(t *testing.T) {
+func TestNodeWith4000ShardsCatchesUpWithin30Seconds(t *testing.T) {
 	skipUnlessHeavy(t)
 	t.Setenv("GOMAXPROCS", "2")
 	f := startFixture(t, localcluster.Config{ShardCount: 4000, Memory: "512MiB"})
@@ -225,12 +225,13 @@ func TestNodeWith4000ShardsCatchesUpWithinTwoMinutes(t *testing.T) {
 	f.Nodes[2].Kill()
 	runCallers(makeContext(t, 25*time.Second), 128, put, nil)
 	require.NoError(t, f.Nodes[2].Restart())
-	isReplicated := false
-	runCallers(makeContext(t, 2*time.Minute), 128, put, func() bool {
+	isReplicated, restartedAt := false, time.Now()
+	runCallers(makeContext(t, 30*time.Second), 128, put, func() bool {
 		time.Sleep(time.Second)
 		status, err := f.Nodes[0].GetStatus(t.Context())
 		isReplicated = err == nil && status.UnderReplicatedShardCount == 0
 		return isReplicated
 	})
-	require.True(knownissue.ExpectFailure(t), isReplicated, "shards are under-replicated 2 minutes after the restart")
+	require.True(t, isReplicated, "shards are under-replicated 30 s after the restart")
+	t.Logf("the node has caught up after %v", time.Since(restartedAt))
 }

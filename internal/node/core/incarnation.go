@@ -128,6 +128,7 @@ func (c *incarnation) open() (err error) {
 		ExitToken:         config.ExitToken,
 		TakeSegmentCounts: config.TakeSegmentCounts,
 		ReadProcessTime:   config.ReadProcessTime,
+		LogRetention:      config.LogRetention,
 		LogKeepBytes:      config.LogKeepBytes,
 		BootMemory:        c.bootMemory,
 		IsIdentityNew:     directory.IsIdentityNew(),

@@ -68,6 +68,8 @@ type Config struct {
 	WorkerCount                                   int
 	// Engine gets its FS, Logger and OnFatal from the node.
 	Engine mvcc.Options
+	// LogRetention is that of store.Config.
+	LogRetention time.Duration
 	// These go to raftlog.Options, store.Config and controller.Config. Zero selects the default.
 	SegmentBytes, LogKeepBytes int64
 	CacheBytes, AdmissionBytes int64

@@ -3,10 +3,12 @@ package store
 import (
 	"maps"
 	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/replica/lease"
 	"github.com/driftproof/driftproof/internal/storage/diskspace"
 	"github.com/driftproof/driftproof/internal/storage/mvcc"
 	"github.com/driftproof/driftproof/internal/storage/raftlog"
@@ -21,6 +23,8 @@ const (
 	// A replica whose entries are gone needs a copy of its shard, so the log that is worth keeping grows with the data.
 	// It is 1/keepDivisor of that, up to half of what slow followers can hold. See journal/measurements/fleet-peak.md.
 	keepDivisor = 32
+	// probeTimeout is the time in which leaders find the last entries of a peer that has returned.
+	probeTimeout = 5 * time.Second
 	// maxBlockedCount truncations in a row that were blocked cause a flush of the engine.
 	maxBlockedCount = int64(10 * time.Second / maintenanceInterval)
 )
@@ -32,14 +36,31 @@ type logTruncator struct {
 	registry  *registry
 	space     *diskspace.Allocator
 	keepBytes int64
+	// retention is Config.LogRetention.
+	retention time.Duration
 	// dataBytes is the engine's size at the last call of scheduleTruncation.
 	dataBytes atomic.Int64
+	// awaitsPeer keeps the whole log. It is set until awaitedUntil, which belongs to observePeers.
+	awaitsPeer   atomic.Bool
+	awaitedUntil time.Duration
 	// dueIndexes holds the flushed index of each shard while a truncation is due, and is otherwise nil.
 	dueIndexes atomic.Pointer[map[keyspace.ShardID]uint64]
 	// blockedCount is the number of consecutive truncations that were blocked.
 	blockedCount atomic.Int64
 	// durableIndexes belongs to scheduleTruncation. Each index <= the one that the engine has flushed.
 	durableIndexes map[keyspace.ShardID]uint64
+}
+
+// observePeers keeps the log for a peer that is down or has just started, on followers too, since any of them may lead when it returns.
+// The leaders hold what it needs once they have found its last entry.
+func (t *logTruncator) observePeers(peers *lease.Snapshot, now time.Duration) {
+	if t.retention > 0 && slices.ContainsFunc(t.registry.getPeerNodes(), func(node keyspace.NodeID) bool {
+		peer := peers.GetPeer(node)
+		return (!peer.IsAlive() && now-peer.HeartbeatAt < t.retention) || (peer.IsCatchingUp && now-peer.AdmittedAt < t.retention)
+	}) {
+		t.awaitedUntil = now + probeTimeout
+	}
+	t.awaitsPeer.Store(now < t.awaitedUntil)
 }
 
 // scheduleTruncation reads the engine's indexes again only after the previous ones have blocked a truncation.
@@ -70,7 +91,9 @@ func (t *logTruncator) truncateIfDue() error {
 	maxBytes := min(logRetainFactor*t.keepBytes, max((int64(freeBytes)+t.log.Size())/logSpaceDivisor, 2*t.keepBytes))
 	waitsForFollowers := t.log.Size() < maxBytes
 	keepBytes := maxBytes / 2 // The followers that are less far behind can still catch up.
-	if waitsForFollowers {
+	if waitsForFollowers && t.awaitsPeer.Load() {
+		keepBytes = maxBytes
+	} else if waitsForFollowers {
 		keepBytes = min(max(t.dataBytes.Load()/keepDivisor, t.keepBytes), keepBytes)
 	}
 	isBlocked, err := t.log.Truncate(func(group raftlog.GroupID) uint64 {

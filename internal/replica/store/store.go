@@ -65,6 +65,8 @@ type Config struct {
 	GCInterval time.Duration
 	// LogKeepBytes is the least flushed log that stays for followers that are briefly down. 0 is the default.
 	LogKeepBytes int64
+	// LogRetention is how long the log stays for a peer that is down, as far as the free space permits.
+	LogRetention time.Duration
 	// AdmissionBytes bounds the requests in progress. 0 is the default.
 	AdmissionBytes int64
 	// CacheBytes bounds the cache of newest versions.
@@ -181,7 +183,10 @@ func Open(config Config) (*Store, error) {
 	}
 	s.syncer.trigger = task.NewTrigger(s.tasks, s.syncLog)
 	s.ticker.store, s.ticker.trigger = s, task.NewTrigger(s.tasks, s.ticker.runTicks)
-	s.truncator = &logTruncator{log: config.Log, engine: config.Engine, registry: &s.registry, space: config.Space, keepBytes: cmp.Or(config.LogKeepBytes, defaultLogKeepBytes)}
+	s.truncator = &logTruncator{
+		log: config.Log, engine: config.Engine, registry: &s.registry, space: config.Space,
+		keepBytes: cmp.Or(config.LogKeepBytes, defaultLogKeepBytes), retention: config.LogRetention,
+	}
 	s.sweeper = newSweeper(s)
 	s.heartbeats = newHeartbeats(s)
 	for range config.WorkerCount {
@@ -221,6 +226,7 @@ func (s *Store) runMaintenance() {
 	s.sweeper.scheduleCleaning()
 	s.backlogs.removeExpired(s.ReadMonotonic())
 	s.spaceGuard.removeEndedShortages(0)
+	s.truncator.observePeers(s.peers.Snapshot(), s.ReadMonotonic())
 	if !s.check(s.truncator.scheduleTruncation()) {
 		return
 	}

@@ -70,7 +70,7 @@ func (i *instance) run(disk, memory *fileSystem) {
 		Engine: mvcc.Options{
 			MemoryBytes: engineMemoryBytes, ManualFlush: true, SimulateLatency: i.delayEngineCall, SeparatesEagerly: c.config.SeparatesEagerly,
 		},
-		SegmentBytes: c.config.SegmentBytes, LogKeepBytes: c.config.SegmentBytes, MinLease: c.config.MinLease,
+		SegmentBytes: c.config.SegmentBytes, LogKeepBytes: c.config.SegmentBytes, LogRetention: c.config.LogRetention, MinLease: c.config.MinLease,
 		FS: disk, BootFS: memory, ExitToken: i.exitToken, BootDirectory: "/",
 		Clock: i.clock, Runtime: &i.process, Caller: i.getEndpoint(), Exchanger: i.getEndpoint(),
 		OpenNetwork: func(config core.NetworkConfig) core.Network {

@@ -49,6 +49,8 @@ type Config struct {
 	MinLease time.Duration
 	// SegmentBytes is the size of a log segment, and of the flushed log that a node keeps.
 	SegmentBytes int64
+	// LogRetention is that of store.Config. With zero, a short absence leads to Raft snapshots.
+	LogRetention time.Duration
 	// SeparatesEagerly is that of mvcc.Options.
 	SeparatesEagerly bool
 	// CacheBytes is the size of the leaders' caches of newest versions. Zero is no cache.
