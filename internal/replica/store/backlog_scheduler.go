@@ -2,6 +2,7 @@ package store
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -61,7 +62,7 @@ func (s *backlogScheduler) admitResponse(slot *slot, received envelope, conditio
 	if message.GetType() == raftpb.MsgAppResp && !message.GetReject() && s.grantCount.Load() > 0 {
 		s.recordAcknowledgement(received.node, slot.id, message.GetIndex(), now)
 	}
-	index, hasBacklog := member.FindBacklog(message)
+	byteCount, hasBacklog := measureBacklog(slot, message)
 	if !hasBacklog {
 		return true
 	}
@@ -70,8 +71,29 @@ func (s *backlogScheduler) admitResponse(slot *slot, received envelope, conditio
 		return false
 	}
 	lastIndex, _ := slot.log.LastIndex()
-	byteCount := slot.log.MeasureSuffix(index, consensus.MaxBacklogBytes)
 	return byteCount <= maxExemptBacklogBytes || s.requestGrant(backlog{response: received, byteCount: byteCount, lastIndex: lastIndex}, now)
+}
+
+// measureBacklog returns the size of what response would make the replica in slot send.
+func measureBacklog(slot *slot, response *raftpb.Message) (byteCount int64, hasBacklog bool) {
+	if slot.replica == nil {
+		return 0, false
+	}
+	index, hasBacklog := slot.replica.Member.FindBacklog(response)
+	if hasBacklog {
+		byteCount = slot.log.MeasureSuffix(index, consensus.MaxBacklogBytes)
+	}
+	return byteCount, hasBacklog
+}
+
+// resumeFollower delivers a held response. It returns the grant at once if the shard no longer needs it, as after a change of leader.
+func (w *worker) resumeFollower(response envelope) {
+	w.post(input{action: func() {
+		if byteCount, _ := measureBacklog(w.getSlot(response.shard), response.message.Raft); byteCount == 0 {
+			w.store.backlogs.recordAcknowledgement(response.node, response.shard, math.MaxUint64, w.conditions.Now.Monotonic)
+		}
+		w.deliver(response)
+	}})
 }
 
 // lockPeer locks s.mutex.

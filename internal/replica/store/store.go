@@ -179,7 +179,7 @@ func Open(config Config) (*Store, error) {
 	s.spaceGuard = spaceGuard{store: s, shortages: map[keyspace.ShardID]shortage{}}
 	s.backlogs = backlogScheduler{
 		capacityBytes: cmp.Or(config.AdmissionBytes, defaultAdmissionBytes) / backlogShareDivisor, peers: map[keyspace.NodeID]*peerBacklogs{},
-		resume: func(response envelope) { s.findWorker(response.shard).post(input{envelopes: []envelope{response}}) },
+		resume: func(response envelope) { s.findWorker(response.shard).resumeFollower(response) },
 	}
 	s.syncer.trigger = task.NewTrigger(s.tasks, s.syncLog)
 	s.ticker.store, s.ticker.trigger = s, task.NewTrigger(s.tasks, s.ticker.runTicks)

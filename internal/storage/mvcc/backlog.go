@@ -33,6 +33,7 @@ const flushCategory, compactionCategory vfs.DiskWriteCategory = "pebble-memtable
 
 // backlog estimates how far background work is behind the writes.
 type backlog struct {
+	engine *Engine
 	// flushed <= flushing <= committed count bytes. The first two are committed at the start of the last finished and the last
 	// started flush, so committed-flushed is too low by what the newest memtable held then.
 	committed, flushing, flushed atomic.Int64
@@ -52,11 +53,11 @@ func (e *Engine) FlushUrgently() error {
 	return e.Flush()
 }
 
-func (e *Engine) getFlushUrgency() float64 {
-	if e.backlog.urgentFlushCount.Load() > 0 {
+func (b *backlog) getFlushUrgency() float64 {
+	if b.urgentFlushCount.Load() > 0 {
 		return 1
 	}
-	return computeUrgency(e.countUnflushedMemtables(), minUrgentMemtables, maxUrgentMemtables)
+	return computeUrgency(b.countUnflushedMemtables(), minUrgentMemtables, maxUrgentMemtables)
 }
 
 // SampleBacklog updates the urgency of compactions. It is called about once a second.
@@ -76,36 +77,36 @@ func (e *Engine) EndSweepPass() { e.backlog.unsweptWriteCount.Store(0) }
 func computeUrgency(value, low, high float64) float64 { return min(max((value-low)/(high-low), 0), 1) }
 
 // computeSecondaryUrgency is computeUrgency for compactions and sweeps.
-func (e *Engine) computeSecondaryUrgency(value, low, high float64) float64 {
-	if !e.backlog.isSaturated.Load() || e.countUnflushedMemtables() >= delayedMemtableCount {
+func (b *backlog) computeSecondaryUrgency(value, low, high float64) float64 {
+	if !b.isSaturated.Load() || b.countUnflushedMemtables() >= delayedMemtableCount {
 		value /= backlogSlack
 	}
 	return computeUrgency(value, low, high)
 }
 
-func (e *Engine) getSweepUrgency() float64 {
-	return e.computeSecondaryUrgency(float64(e.backlog.unsweptWriteCount.Load()), minUrgentWrites, maxUrgentWrites)
+func (b *backlog) getSweepUrgency() float64 {
+	return b.computeSecondaryUrgency(float64(b.unsweptWriteCount.Load()), minUrgentWrites, maxUrgentWrites)
 }
 
-func (e *Engine) paceTableWrite(category vfs.DiskWriteCategory) {
+func (b *backlog) paceTableWrite(category vfs.DiskWriteCategory) {
 	switch category {
 	case vfs.WriteCategoryUnspecified: // A staged snapshot.
-		e.options.Pace(0)
+		b.engine.options.Pace(0)
 	case flushCategory:
-		e.options.Pace(e.getFlushUrgency())
+		b.engine.options.Pace(b.getFlushUrgency())
 	default:
-		e.options.Pace(e.computeSecondaryUrgency(float64(e.backlog.sublevelCount.Load()), minUrgentSublevels, maxUrgentSublevels))
+		b.engine.options.Pace(b.computeSecondaryUrgency(float64(b.sublevelCount.Load()), minUrgentSublevels, maxUrgentSublevels))
 	}
 }
 
-func (e *Engine) countUnflushedMemtables() float64 {
-	return float64(e.backlog.committed.Load()-e.backlog.flushed.Load()) / float64(e.pebbleOptions.MemTableSize)
+func (b *backlog) countUnflushedMemtables() float64 {
+	return float64(b.committed.Load()-b.flushed.Load()) / float64(b.engine.pebbleOptions.MemTableSize)
 }
 
 // getWriteDelay returns how long a writer that has committed byteCount bytes should pause. It is 0 unless flushes are behind.
 // Short pauses leave the cores and the disk to the flush, where Pebble's own stall would block reads and writes for seconds.
-func (e *Engine) getWriteDelay(byteCount uint64) time.Duration {
-	memtableCount := e.countUnflushedMemtables()
+func (b *backlog) getWriteDelay(byteCount uint64) time.Duration {
+	memtableCount := b.countUnflushedMemtables()
 	if memtableCount < delayedMemtableCount {
 		return 0
 	}

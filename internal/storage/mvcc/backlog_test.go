@@ -39,17 +39,17 @@ func TestWritesAreDelayedOnlyWhileFlushesAreBehind(t *testing.T) {
 		}
 	}
 	writeBytes(memtableBytes * 3 / 2)
-	require.Zero(t, f.getWriteDelay(valueBytes))
+	require.Zero(t, f.backlog.getWriteDelay(valueBytes))
 	writeBytes(memtableBytes * 3 / 4)
-	firstDelay := f.getWriteDelay(valueBytes)
+	firstDelay := f.backlog.getWriteDelay(valueBytes)
 	require.Positive(t, firstDelay)
 	writeBytes(memtableBytes / 4)
-	require.Greater(t, f.getWriteDelay(valueBytes), firstDelay)
+	require.Greater(t, f.backlog.getWriteDelay(valueBytes), firstDelay)
 
 	close(resumeFlushes)
 	require.NoError(t, f.Flush())
 	require.True(t, wasUrgent.Load(), "no flush was paced with urgency 1")
-	require.Zero(t, f.getWriteDelay(valueBytes))
+	require.Zero(t, f.backlog.getWriteDelay(valueBytes))
 	require.NoError(t, f.Close())
 }
 
@@ -102,11 +102,11 @@ func TestSweepBecomesUrgentSoonerOnASaturatedNode(t *testing.T) {
 			putVersion(batch, fmt.Sprint(index), 1, nil)
 		}
 	})
-	require.Zero(t, f.getSweepUrgency())
+	require.Zero(t, f.backlog.getSweepUrgency())
 	f.SetSaturated(true)
-	require.InDelta(t, 1, f.getSweepUrgency(), 0)
+	require.InDelta(t, 1, f.backlog.getSweepUrgency(), 0)
 	f.commitSweep(f.planSweep(1))
-	require.Less(t, f.getSweepUrgency(), 1.0)
+	require.Less(t, f.backlog.getSweepUrgency(), 1.0)
 	f.EndSweepPass()
-	require.Zero(t, f.getSweepUrgency())
+	require.Zero(t, f.backlog.getSweepUrgency())
 }

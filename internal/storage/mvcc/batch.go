@@ -201,7 +201,7 @@ func (b *Batch) Commit() error {
 }
 
 // GetWriteDelay returns how long the caller should pause after Commit. It must be called before, since Commit releases the batch.
-func (b *Batch) GetWriteDelay() time.Duration { return b.engine.getWriteDelay(b.dataBytes) }
+func (b *Batch) GetWriteDelay() time.Duration { return b.engine.backlog.getWriteDelay(b.dataBytes) }
 
 func (b *Batch) release() {
 	b.garbage.reset()

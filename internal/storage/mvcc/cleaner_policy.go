@@ -47,7 +47,8 @@ func (c *cleaning) computeStartRatio() float64 {
 	return busyStartRatio - (busyStartRatio-idleStartRatio)*min(c.computeShortage()/urgentShortage, 1)
 }
 
-func (e *Engine) computeStepRatio() float64 {
+func (c *cleaning) computeStepRatio() float64 {
+	e := c.engine
 	return min(max(float64(e.measuredKeyCount*freedBytesPerKey)/float64(max(e.valueFiles.Size(), 1)), minStepRatio), maxStepRatio)
 }
 
@@ -58,7 +59,7 @@ func (c *cleaning) computeEndRatio() float64 {
 	if c.startedThoroughly {
 		return idleEndRatio
 	}
-	return max(c.computeStartRatio()-c.engine.computeStepRatio(), idleEndRatio)
+	return max(c.computeStartRatio()-c.computeStepRatio(), idleEndRatio)
 }
 
 // shouldContinue reports whether the reason for the cycle still holds for next, its cheapest remaining victim.
@@ -76,7 +77,7 @@ func (c *cleaning) chooseKeepBytes() int64 {
 	if c.isThorough() {
 		return 0
 	}
-	step := c.engine.computeStepRatio()
+	step := c.computeStepRatio()
 	return int64(min(uint64(float64(c.engine.valueFiles.Size())*step/(1-busyStartRatio+step)), c.GetDiskHeadroom()))
 }
 

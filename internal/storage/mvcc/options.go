@@ -89,10 +89,10 @@ func (o Options) getMemtableBytes() int64 {
 // makePebbleOptions returns the settings that journal/measurements/storage-tuning.md and journal/measurements/storage-write-cost.md measure.
 func (e *Engine) makePebbleOptions() *pebble.Options {
 	memtableBytes := e.options.getMemtableBytes()
-	e.reclaimer.engine, e.compactor.engine = e, e
+	e.reclaimer.engine, e.compactor.engine, e.backlog.engine = e, e, e
 	e.compactor.limits.Store(new(compactionLimits))
 	options := &pebble.Options{
-		FS:                          monitoredFS{&tableFS{e.options.FS, e.paceTableWrite, &e.compactor}, e},
+		FS:                          monitoredFS{&tableFS{e.options.FS, e.backlog.paceTableWrite, &e.compactor}, e},
 		Comparer:                    comparer,
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		DisableWAL:                  true,

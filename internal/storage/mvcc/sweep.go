@@ -75,7 +75,7 @@ func (s *Sweep) hasCapacity(writeCount int) bool {
 	return writeCount < maxSweepWrites && s.indexBytes < maxSweepIndexBytes
 }
 
-func (s *Sweep) pace() { s.engine.options.Pace(s.engine.getSweepUrgency()) }
+func (s *Sweep) pace() { s.engine.options.Pace(s.engine.backlog.getSweepUrgency()) }
 
 // planRecords consumes the first records that are wholly at or below watermark. A rescan record has steps of its own.
 func (s *Sweep) planRecords(iterator *pebble.Iterator, watermark hlc.Timestamp) error {
