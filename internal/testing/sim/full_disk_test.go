@@ -2,6 +2,9 @@ package sim
 
 import (
 	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -134,5 +137,30 @@ func TestPowerLossDuringTheRemovalOfAPausedReplicaLosesNothing(t *testing.T) {
 				c.WaitUntil("puts resume", func() bool { return client.Write(tenant, "key", Write{}).IsServed() })
 			})
 		})
+	}
+}
+
+// One disk stays full for long enough that its replicas are removed. Shards with two voters survive no loss of a disk, so none occurs.
+func TestSeedsWithAFullDisk(t *testing.T) {
+	t.Parallel()
+	const duration = 18 * time.Second // The faults begin during the first removals.
+	transientFaults := allFaults[:slices.IndexFunc(allFaults, func(fault action[*swarm]) bool { return fault.name == "full disk" })]
+	totals := runSeeds(t, func(seed uint64, trace io.Writer) Result {
+		config := drawConfig(rand.New(rand.NewPCG(seed, 1)))
+		config.NodeCount, config.LogRetention = 3, time.Duration(seed%2) * time.Minute
+		return runSwarm(config, seed, trace, func(s *swarm) {
+			full := s.drawNode()
+			full.SetDiskFull(true)
+			s.runMixedFaults(duration, nil)
+			s.runMixedFaults(duration, transientFaults)
+			for _, route := range s.ListRoutes() {
+				if len(route.Shard.Replicas) < 3 {
+					s.counts["shard with a removed voter"]++
+				}
+			}
+		})
+	}, listSeeds(*firstSeed, getSeedCount(8, 2)))
+	if !isQuickRun() {
+		require.Positive(t, totals["shard with a removed voter"])
 	}
 }

@@ -71,7 +71,7 @@ func RunSeed(seed uint64, trace io.Writer) Result {
 	if random.IntN(longRunPeriod) == 0 {
 		duration = longRunDuration
 	}
-	return runSwarm(config, seed, trace, func(s *swarm) { s.runMixedFaults(duration) })
+	return runSwarm(config, seed, trace, func(s *swarm) { s.runMixedFaults(duration, allFaults) })
 }
 
 func drawConfig(random *rand.Rand) Config {
@@ -138,7 +138,7 @@ func (s *swarm) startWorkers() *task.Group {
 }
 
 // runMixedFaults runs workers, administrators and faults, all independent of each other.
-func (s *swarm) runMixedFaults(duration time.Duration) {
+func (s *swarm) runMixedFaults(duration time.Duration, possibleFaults []action[*swarm]) {
 	s.end = s.now + duration
 	tasks := s.startWorkers()
 	changes := drawActions(s.random, allChanges, 0.3)
@@ -146,7 +146,7 @@ func (s *swarm) runMixedFaults(duration time.Duration) {
 		a := &administrator{swarm: s, client: s.NewClient(), maxInterval: drawElement[time.Duration](s.random, 200, 1000, 3000) * time.Millisecond}
 		tasks.Go(func() { repeatActions(s, a, changes, a.prepare) })
 	}
-	faults := drawActions(s.random, allFaults, 0.6)
+	faults := drawActions(s.random, possibleFaults, 0.6)
 	for range drawElement(s.random, 1, 2, 3) {
 		tasks.Go(func() { repeatActions(s, s, faults, s.prepareFault) })
 	}

@@ -25,7 +25,7 @@ func RunHoldSeed(seed uint64, trace io.Writer) Result {
 		for end := s.now + holdRunDuration/4; s.now < end; s.Sleep(200 * time.Millisecond) {
 			s.NewClient().Write(s.drawTenant(), s.drawKey(), w.drawWrite())
 		}
-		s.runMixedFaults(s.end - s.now)
+		s.runMixedFaults(s.end-s.now, allFaults)
 		tasks.Wait()
 	})
 }
