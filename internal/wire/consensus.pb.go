@@ -590,7 +590,7 @@ func (*SnapshotRequest) Descriptor() ([]byte, []int) {
 	return file_internal_wire_consensus_proto_rawDescGZIP(), []int{8}
 }
 
-// NoSpace tells a leader that the sender has dropped an append or a Raft snapshot, which does not fit on its disk (S11).
+// NoSpace tells a leader that the sender has dropped an append or a Raft snapshot, which does not fit on its disk (S12).
 type NoSpace struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// How long the leader should pause the sender, in nanoseconds.

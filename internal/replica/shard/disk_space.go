@@ -8,7 +8,7 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// checkSpace returns the code with which the leader refuses puts, or CODE_OK (S11).
+// checkSpace returns the code with which the leader refuses puts, or CODE_OK (S12).
 func (r *Replica) checkSpace() wire.Code {
 	switch {
 	case !slices.ContainsFunc(r.state.Shard.Replicas, func(member *wire.Replica) bool { return member.IsVoter() && r.Member.IsDiskFull(member) }):

@@ -17,7 +17,7 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// A follower drops each append and snapshot that does not fit on its disk, and its leader then pauses it (S11). The deletes
+// A follower drops each append and snapshot that does not fit on its disk, and its leader then pauses it (S12). The deletes
 // that would free the disk come later in the same log, so a replica that stays paused asks to be removed from its shard.
 // It keeps its data and its vote until that change has committed. The controller adds a learner once a node has space.
 const (
