@@ -38,6 +38,7 @@ var (
 func TestMain(m *testing.M) { clustertest.Main(m) }
 
 func TestPromises(t *testing.T) {
+	clustertest.SkipIfShort(t)
 	if *seedFlag == 0 {
 		*seedFlag = rand.Uint64()
 		t.Cleanup(func() { *seedFlag = 0 }) // so that each run of -count has its own

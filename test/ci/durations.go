@@ -36,9 +36,11 @@ func readDurations(path string) (durationTable, error) {
 	return table, nil
 }
 
-// sortLongestFirst puts the jobs that are not in the table last, those with more cores first.
+// sortLongestFirst orders by core time, because cores stay idle while a job waits for many. The jobs that are not in the table come last.
 func (t durationTable) sortLongestFirst(jobs []job) {
-	slices.SortStableFunc(jobs, func(a, b job) int { return cmp.Or(t[b.getID()]-t[a.getID()], b.coreCount-a.coreCount) })
+	slices.SortStableFunc(jobs, func(a, b job) int {
+		return cmp.Or(t[b.getID()]*b.coreCount-t[a.getID()]*a.coreCount, b.coreCount-a.coreCount)
+	})
 }
 
 func (t durationTable) update(results []result) {

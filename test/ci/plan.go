@@ -77,29 +77,39 @@ func (p planner) buildAndListJobs(runJobs func([]job)) (jobs []job, err error) {
 }
 
 func (p planner) listTestJobs(binary testBinary) (jobs []job, err error) {
-	path := p.getTestBinaryPath(binary)
-	names, err := readLines(binary.directory, "env", raceOptions, path, "-test.list", "^(Test|Example|Fuzz)")
-	for _, name := range names {
-		if !p.names.MatchString(name) || binary.stage == stageRace && skippedUnderRace.MatchString(name) {
-			continue
-		}
-		j := job{
-			stage: binary.stage, name: binary.directory + " " + name, directory: binary.directory, testName: name,
-			resources: getTestResources(binary.stage, binary.directory, name), environment: p.getEnvironment(binary.stage),
-		}
-		parallelCount, timeout := min(j.coreCount, p.coreCount), "2h"
-		if !j.isDeterministic {
-			timeout = "30m"
-			j.environment = append(j.environment, "GOMAXPROCS="+strconv.Itoa(min(max(j.coreCount, minTestProcs), p.coreCount)))
-			if binary.stage == stageRace {
-				// A cluster needs two cores under the detector.
-				parallelCount = (parallelCount + 1) / 2
+	testNames, err := readLines(binary.directory, "env", raceOptions, p.getTestBinaryPath(binary), "-test.list", "^(Test|Example|Fuzz)")
+	for _, testName := range testNames {
+		for _, name := range splitTest(binary.directory, testName) {
+			if p.names.MatchString(name) && (binary.stage != stageRace || !skippedUnderRace.MatchString(name)) {
+				jobs = append(jobs, p.makeTestJob(binary, name))
 			}
 		}
-		j.command = []string{path, "-test.v", "-test.paniconexit0", "-test.run=^" + name + "$", "-test.timeout=" + timeout, "-test.parallel=" + strconv.Itoa(parallelCount)}
-		jobs = append(jobs, j)
 	}
 	return jobs, err
+}
+
+func (p planner) makeTestJob(binary testBinary, name string) job {
+	j := job{
+		stage: binary.stage, name: binary.directory + " " + name, directory: binary.directory, testName: name,
+		resources: getTestResources(binary.stage, binary.directory, name), environment: p.getEnvironment(binary.stage),
+	}
+	parallelCount, timeout := min(j.coreCount, p.coreCount), "2h"
+	if !j.isDeterministic {
+		timeout = "30m"
+		j.environment = append(j.environment, "GOMAXPROCS="+strconv.Itoa(min(max(j.coreCount, minTestProcs), p.coreCount)))
+		if binary.stage == stageRace && parallelCount == 2 {
+			// One cluster needs both cores under the detector.
+			parallelCount = 1
+		}
+	}
+	j.command = []string{
+		p.getTestBinaryPath(binary), "-test.v", "-test.paniconexit0", "-test.run=^" + strings.ReplaceAll(name, "/", "$/^") + "$",
+		"-test.timeout=" + timeout, "-test.parallel=" + strconv.Itoa(parallelCount),
+	}
+	if needsIsolation.MatchString(j.name) {
+		j.command = slices.Concat(isolationPrefix, j.command)
+	}
+	return j
 }
 
 func (p planner) listSafeguardJobs() (jobs []job, err error) {

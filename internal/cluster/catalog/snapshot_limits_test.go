@@ -26,6 +26,9 @@ func (f *fixture) requireInParallel(count int, call func(index int) (any, error)
 }
 
 func TestSnapshotLimitsAreSeparate(t *testing.T) {
+	if testing.Short() {
+		t.Skip("-short omits tests that take many CPU seconds")
+	}
 	runWithFixture(t, func(f *fixture) {
 		for id, limit := range map[uint64]int{f.createTenant("acme").Id: 1024, f.createTenant("other").Id: 1024, 0: 16384} {
 			create := func(int) (any, error) { return f.createSnapshot(id, time.Hour, 0) }
@@ -53,6 +56,9 @@ func TestSnapshotLimitsAreSeparate(t *testing.T) {
 }
 
 func TestEveryTenantHoldsTwoSnapshotsForBilling(t *testing.T) {
+	if testing.Short() {
+		t.Skip("-short omits tests that take many CPU seconds")
+	}
 	const tenantCount = 9000
 	runWithFixture(t, func(f *fixture) {
 		f.requireInParallel(tenantCount, func(index int) (any, error) { return f.catalog.CreateTenant(f.ctx, f.newOrigin(), fmt.Sprint(index)) })
@@ -90,6 +96,9 @@ func TestTokenHoldsADeletedTenantForAtMostAWeek(t *testing.T) {
 }
 
 func TestSnapshotLimitsBoundTheTotal(t *testing.T) {
+	if testing.Short() {
+		t.Skip("-short omits tests that take many CPU seconds")
+	}
 	const limit = 100_000
 	runWithFixture(t, func(f *fixture) {
 		f.requireInParallel(limit+1, func(index int) (any, error) { return f.catalog.CreateTenant(f.ctx, f.newOrigin(), fmt.Sprint(index)) })
@@ -112,6 +121,9 @@ func TestSnapshotLimitsBoundTheTotal(t *testing.T) {
 }
 
 func TestExactSnapshotsHaveATotalLimit(t *testing.T) {
+	if testing.Short() {
+		t.Skip("-short omits tests that take many CPU seconds")
+	}
 	const limit, tenantCount = 80_000, 9000
 	runWithFixture(t, func(f *fixture) {
 		f.requireInParallel(tenantCount, func(index int) (any, error) { return f.catalog.CreateTenant(f.ctx, f.newOrigin(), fmt.Sprint(index)) })

@@ -22,6 +22,9 @@ func runTimedModel(t *testing.T, workload modelWorkload, warmup, duration time.D
 
 // The range is the largest tenant of parcel, on 600 nodes at 44% of their capacity. The rate of its last shard rises by 256 each second.
 func TestPlacementKeepsUpWithADriftingRange(t *testing.T) {
+	if testing.Short() {
+		t.Skip("-short omits tests that take many CPU seconds")
+	}
 	const keyCount, meanAge, insertRate, recentRate, otherRate = 36e6, 370e3, 1440, 66e3, 732e3
 	workload := modelWorkload{zoneSize: 200, shardCount: 4000, nodeCapacity: 3000, keyCount: keyCount, insertRate: insertRate}
 	workload.computeRateBelow = func(number, seconds float64) float64 {

@@ -134,6 +134,9 @@ func TestTwoIsolatedNodesNeverVerifyEachOther(t *testing.T) {
 	for _, zoneCount := range []int{1, 2, 3, 600} {
 		for _, nodeCount := range []int{6, 9, 600} {
 			t.Run(fmt.Sprintf("%d nodes in %d zones", nodeCount, zoneCount), func(t *testing.T) {
+				if testing.Short() && nodeCount == 600 {
+					t.Skip("-short omits the 360,000 queries of the start")
+				}
 				t.Parallel()
 				c := newTestCluster(nodeCount, zoneCount)
 				for _, node := range c.nodes[:2] {

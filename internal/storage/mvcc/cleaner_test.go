@@ -61,6 +61,9 @@ func (f *fixture) overwriteSpares() {
 }
 
 func TestCleanerSurvivesPowerLossAtEveryFileOperation(t *testing.T) {
+	if testing.Short() {
+		t.Skip("-short omits tests that take many CPU seconds")
+	}
 	t.Parallel()
 	// A disk may also store a directory's changes before it is asked to.
 	for _, syncsDirectoryEarly := range []bool{true, false} {

@@ -147,6 +147,9 @@ func TestDeletedRunsAreBounded(t *testing.T) {
 
 // Readers stay open across writes and sweeps, and scan from several starts at any timestamp that they cover.
 func TestScansAcrossDeletedRunsMatchModel(t *testing.T) {
+	if testing.Short() {
+		t.Skip("-short omits tests that take many CPU seconds")
+	}
 	const keyCount = 5 * absentKeysBeforeSkip
 	type state struct {
 		at     hlc.Timestamp
