@@ -2280,8 +2280,10 @@ type ShardReport struct {
 	Load *ShardLoad `protobuf:"bytes,2,opt,name=load,proto3" json:"load,omitempty"`
 	// A controller has acknowledged a report of this term before.
 	TermAcknowledged bool `protobuf:"varint,3,opt,name=term_acknowledged,json=termAcknowledged,proto3" json:"term_acknowledged,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The committed entries that the learner lacks. Unset until it has its snapshot, and before cluster version 4.
+	LearnerLag    *uint64 `protobuf:"varint,4,opt,name=learner_lag,json=learnerLag,proto3,oneof" json:"learner_lag,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardReport) Reset() {
@@ -2333,6 +2335,13 @@ func (x *ShardReport) GetTermAcknowledged() bool {
 		return x.TermAcknowledged
 	}
 	return false
+}
+
+func (x *ShardReport) GetLearnerLag() uint64 {
+	if x != nil && x.LearnerLag != nil {
+		return *x.LearnerLag
+	}
+	return 0
 }
 
 type NodeReport struct {
@@ -3965,11 +3974,14 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12!\n" +
 	"\fsample_count\x18\x02 \x01(\rR\vsampleCount\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\"\xa6\x01\n" +
+	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\"\xdc\x01\n" +
 	"\vShardReport\x123\n" +
 	"\x05route\x18\x01 \x01(\v2\x1d.driftproof.internal.v1.RouteR\x05route\x125\n" +
 	"\x04load\x18\x02 \x01(\v2!.driftproof.internal.v1.ShardLoadR\x04load\x12+\n" +
-	"\x11term_acknowledged\x18\x03 \x01(\bR\x10termAcknowledged\"\xe7\t\n" +
+	"\x11term_acknowledged\x18\x03 \x01(\bR\x10termAcknowledged\x12$\n" +
+	"\vlearner_lag\x18\x04 \x01(\x04H\x00R\n" +
+	"learnerLag\x88\x01\x01B\x0e\n" +
+	"\f_learner_lag\"\xe7\t\n" +
 	"\n" +
 	"NodeReport\x120\n" +
 	"\x04node\x18\x01 \x01(\v2\x1c.driftproof.internal.v1.NodeR\x04node\x12&\n" +
@@ -4344,6 +4356,7 @@ func file_internal_wire_control_proto_init() {
 	}
 	file_internal_wire_control_proto_msgTypes[14].OneofWrappers = []any{}
 	file_internal_wire_control_proto_msgTypes[21].OneofWrappers = []any{}
+	file_internal_wire_control_proto_msgTypes[23].OneofWrappers = []any{}
 	file_internal_wire_control_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

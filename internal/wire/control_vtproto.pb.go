@@ -843,6 +843,10 @@ func (m *ShardReport) CloneVT() *ShardReport {
 	r.Route = m.Route.CloneVT()
 	r.Load = m.Load.CloneVT()
 	r.TermAcknowledged = m.TermAcknowledged
+	if rhs := m.LearnerLag; rhs != nil {
+		tmpVal := *rhs
+		r.LearnerLag = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3503,6 +3507,11 @@ func (m *ShardReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LearnerLag != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.LearnerLag))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.TermAcknowledged {
 		i--
 		if m.TermAcknowledged {
@@ -5932,6 +5941,9 @@ func (m *ShardReport) SizeVT() (n int) {
 	}
 	if m.TermAcknowledged {
 		n += 2
+	}
+	if m.LearnerLag != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.LearnerLag))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11459,6 +11471,26 @@ func (m *ShardReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.TermAcknowledged = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LearnerLag", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LearnerLag = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20115,6 +20147,26 @@ func (m *ShardReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.TermAcknowledged = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LearnerLag", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LearnerLag = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -284,8 +284,12 @@ func (a *Agent) addServedShards(report *wire.NodeReport, replicas []store.Replic
 			retainedCount++
 		}
 		isSameTerm := last != nil && last.term == route.Term
-		if report.BaseSequence == 0 || !isSameTerm || last.generation != route.Shard.Generation || last.load != load {
-			report.Serving = append(report.Serving, &wire.ShardReport{Route: route, Load: load, TermAcknowledged: isSameTerm})
+		var learnerLag *uint64
+		if replica.HasLearnerSnapshot && a.config.VersionGate.IsActive(clusterversion.Extended) {
+			learnerLag = new(replica.LearnerLag)
+		}
+		if report.BaseSequence == 0 || !isSameTerm || last.generation != route.Shard.Generation || last.load != load || learnerLag != nil {
+			report.Serving = append(report.Serving, &wire.ShardReport{Route: route, Load: load, TermAcknowledged: isSameTerm, LearnerLag: learnerLag})
 		}
 	}
 	var omitted []*wire.ShardReport

@@ -153,7 +153,7 @@ func (s *session) refreshRecords(ctx context.Context) error {
 // listStalledLearners describes the first shards that are repeating a copy, or are about to.
 func (l shardList) listStalledLearners(now time.Time) (warnings []string) {
 	for _, shard := range l {
-		if node := shard.learners.FindStalledNode(now); node != 0 && shard.learners.HasLearner() && len(warnings) < maxListedShards {
+		if node := shard.move.FindStalledNode(now); node != 0 && shard.move.HasLearner() && len(warnings) < maxListedShards {
 			warnings = append(warnings, placement.DescribeStalledLearner(shard.route.Shard, node))
 		}
 	}

@@ -48,7 +48,7 @@ func TestStalledLearnerIsNamedAndReplaced(t *testing.T) {
 
 	first := planChange(0).Add
 	setLearner(first)
-	require.Nil(t, planChange(placement.LearnerTimeout-time.Second))
+	require.Nil(t, planChange(placement.CopyTimeout-time.Second))
 	require.Empty(t, getBlocker())
 	require.Equal(t, first, planChange(time.Second).Remove)
 	require.Equal(t, placement.DescribeStalledLearner(descriptor, first), getBlocker())
@@ -58,8 +58,8 @@ func TestStalledLearnerIsNamedAndReplaced(t *testing.T) {
 	second := planChange(0).Add
 	require.NotEqual(t, first, second)
 	setLearner(second)
-	require.Nil(t, planChange(placement.LearnerTimeout), "the timeout has doubled")
-	require.Equal(t, second, planChange(placement.LearnerTimeout).Remove)
+	require.Nil(t, planChange(placement.CopyTimeout), "the timeout has doubled")
+	require.Equal(t, second, planChange(placement.CopyTimeout).Remove)
 }
 
 func TestRetiredNodeLeavesTheDirectoryWithItsLastReplica(t *testing.T) {

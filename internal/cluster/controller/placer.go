@@ -68,7 +68,8 @@ func (p *placer) markPending(actions []placement.Action, now time.Time) {
 		if entry == nil {
 			continue
 		}
-		entry.pending, entry.pendingUntil, entry.destination = planned, now.Add(pendingTimeout), planned.Destination
+		entry.pending, entry.pendingUntil = planned, now.Add(pendingTimeout)
+		entry.move.SetDestination(planned.Destination, now)
 		if planned.StartsCooldown {
 			entry.movedAt = now
 		}
@@ -134,8 +135,8 @@ func (p *placer) preparePass(now time.Time, elapsed time.Duration) (input placem
 		}
 		shard.history.ObserveNodes(placement.MeasureReplicaSet(shard.route.Shard, measured, c.meanRate), now)
 		shard.isPresplit = shard.isPresplit && shard.load.Rate < c.policy.GetLowLoadRate() && shard.load.SizeBytes <= c.policy.GetCheapCopyBytes()
-		if shard.destination != nil && p.isMoveOver(shard, now) {
-			shard.destination = nil
+		if shard.move.Destination != nil && (shard.move.HasTimedOut(now) || p.isMoveOver(shard, now)) {
+			shard.move.Destination = nil
 		}
 	}
 	return p.buildInput(nodes, now), true
@@ -153,7 +154,7 @@ func (p *placer) recordFilling(nodes []placement.NodeView) {
 // isMoveOver reports whether the shard has reached its destination, or one of those nodes is no longer fit.
 func (p *placer) isMoveOver(shard *shardEntry, now time.Time) bool {
 	hasArrived := true
-	for _, id := range shard.destination {
+	for _, id := range shard.move.Destination {
 		view, isVoter := p.buildNodeView(p.cluster.nodesByID[id], now), shard.route.Shard.FindByNode(id).IsVoter()
 		if isRetained := isVoter && view.State == placement.NodeDead; !isRetained && (!view.IsActive() || view.IsDiskFull) {
 			return true

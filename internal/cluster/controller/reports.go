@@ -118,6 +118,9 @@ func (c *cluster) recordReport(entry *nodeEntry, report *wire.NodeReport, now ti
 		if shard.route.Term == route.Term {
 			shard.outage.recordLeader(now, c.getHandoverTimeout())
 		}
+		if served.LearnerLag != nil && shard.route.Term == route.Term && shard.route.Shard.Generation == route.Shard.Generation {
+			shard.move.ObserveLag(*served.LearnerLag, route.Term, now)
+		}
 		if served.Load != nil && shard.route.Term == route.Term && bytes.Equal(shard.route.Shard.EndKey, route.Shard.EndKey) {
 			shard.recordLoad(served.Load, now, c.policy.TransferCooldown)
 			if shard.history.HasJustJumped() && shard.load.Rate > max(c.meanRate, c.policy.BusyRate) {

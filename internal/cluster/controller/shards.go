@@ -15,10 +15,9 @@ type shardEntry struct {
 	// load is the last measurement by any leader or, right after a split, an estimate.
 	load placement.ShardLoad
 	// pending is the last action, until its effect is seen or pendingUntil has passed.
-	pending      placement.Action
-	pendingUntil time.Time
-	// destination is that of the move in progress, or nil. A new controller forgets it, which leaves a valid placement.
-	destination            []keyspace.NodeID
+	pending                placement.Action
+	pendingUntil           time.Time
+	move                   placement.MoveOperator
 	movedAt, transferredAt time.Time
 	// activeAt is the last time that the shard was not cold, changed its span or began a merge.
 	activeAt time.Time
@@ -26,7 +25,6 @@ type shardEntry struct {
 	// isPresplit is set from a split that a client requested until the shard has load or data.
 	isPresplit bool
 	splitAt    time.Time
-	learners   placement.LearnerProgress
 	outage     outage
 }
 
@@ -86,7 +84,7 @@ func (c *cluster) mergeDescriptor(descriptor *wire.Descriptor, now time.Time) *s
 		entry.load, entry.activeAt = placement.ShardLoad{Rate: entry.load.Rate, SizeBytes: entry.load.SizeBytes, IsEstimate: known != nil}, now
 	}
 	entry.route = &wire.Route{Shard: descriptor, LeaderNodeId: entry.route.LeaderNodeId, Term: entry.route.Term}
-	entry.learners.ObserveDescriptor(descriptor, now)
+	entry.move.ObserveDescriptor(descriptor, now)
 	c.shards = slices.Replace(c.shards, start, end, entry)
 	c.countReplicas(descriptor, 1)
 	c.descriptorChanges.record(id)

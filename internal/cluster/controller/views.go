@@ -80,10 +80,10 @@ func (p *placer) buildShardView(entry *shardEntry, now time.Time) placement.Shar
 	descriptor := entry.route.Shard
 	view := placement.ShardView{
 		Descriptor: descriptor, Leader: cmp.Or(keyspace.NodeID(entry.route.LeaderNodeId), descriptor.Replicas[0].Node()),
-		Destination: entry.destination, Load: entry.load, IsCold: now.Sub(entry.activeAt) >= c.policy.MergeDelay,
+		Destination: entry.move.Destination, Load: entry.load, IsCold: now.Sub(entry.activeAt) >= c.policy.MergeDelay,
 		WasMoved: now.Sub(entry.movedAt) < c.policy.MoveCooldown && !entry.isPresplit, IsPresplit: entry.isPresplit,
 		WasTransferred: now.Sub(entry.transferredAt) < c.policy.TransferCooldown, BusyFor: entry.history.GetBusyDuration(now), Nodes: entry.history.Nodes,
-		HasLearnerTimedOut: entry.learners.HasTimedOut(now), StalledNode: entry.learners.FindStalledNode(now),
+		HasMoveTimedOut: entry.move.HasTimedOut(now), StalledNode: entry.move.FindStalledNode(now),
 	}
 	view.Load.Rate = entry.history.ExcludeBurst(entry.load.Rate, now)
 	if view.IsCatalog() {

@@ -20,6 +20,9 @@ const (
 	wakeupsPerExchange = 4
 	// confirmationDelay lets the peers report a slowdown that began for all at once. Their windows end at other times.
 	confirmationDelay = 2 * windowDuration
+	// In each confirmationDelay a degraded node hands over the share of its leaderships that equally utilized peers have room for,
+	// and at least minHandoverShare. If load has made it slow, they can then report that they are slow too before they have all of it.
+	minHandoverShare = 0.25
 	// A degraded node leads nothing, which can hide its fault. It therefore stays degraded
 	// for a while, and each new degradation within maxHoldDuration doubles that time.
 	minHoldDuration = 4 * time.Second
@@ -50,6 +53,8 @@ type Sample struct {
 	OwnWork time.Duration
 	// Queue is the wait of requests on a node that refuses some. It keeps the peers' leaderships away, and is no fault of the node.
 	Queue time.Duration
+	// Utilization is the share of its cores that the process has used since the last sample.
+	Utilization float64
 	// Loss is from a LossMeter.
 	Loss time.Duration
 	// Peers holds the live peers.
@@ -70,6 +75,8 @@ type Status struct {
 	Delay, PeerDelay time.Duration
 	// Cause is empty unless the node is degraded.
 	Cause Cause
+	// HandoverShare is the part of its shards, from 0 to 1, that the node should not lead.
+	HandoverShare float64
 	// DegradationCount counts the changes from healthy to degraded.
 	DegradationCount uint64
 }
@@ -83,6 +90,9 @@ type Monitor struct {
 	degradationCount uint64
 	// slowAt and normalAt are the last times at which the node measured as slow, and did not.
 	slowAt, normalAt, holdDuration time.Duration
+	// handoverShare is that of Status, and rises next at nextHandoverAt.
+	handoverShare  float64
+	nextHandoverAt time.Duration
 	// slowPeerCount is the number of peers that were about as slow as status.Delay at slowAt.
 	slowPeerCount int
 }
@@ -113,6 +123,12 @@ func (m *Monitor) Update(sample Sample, now time.Duration) Status {
 		m.status = Status{Delay: current.Delay + sample.Queue}
 	}
 	m.status.PeerDelay, m.status.DegradationCount = current.PeerDelay, m.degradationCount
+	if !m.status.IsDegraded() {
+		m.handoverShare, m.nextHandoverAt = 0, now
+	} else if now >= m.nextHandoverAt {
+		m.handoverShare, m.nextHandoverAt = min(m.handoverShare+max(1-sample.Utilization, minHandoverShare), 1), now+confirmationDelay
+	}
+	m.status.HandoverShare = m.handoverShare
 	return m.status
 }
 

@@ -166,7 +166,7 @@ func (b *balancer) shouldMove(shard *ShardView, source, target *nodeLoad) bool {
 // listMovableShards returns the heaviest first.
 func (b *balancer) listMovableShards(source, target *nodeLoad) (shards []*ShardView) {
 	for _, shard := range source.shards {
-		if b.shouldMove(shard, source, target) && !shard.isPaired && b.isMovable(shard) && !slices.Contains(shard.members, target) {
+		if b.shouldMove(shard, source, target) && !shard.isPaired && b.isMovable(shard) && !slices.Contains(shard.members, target) && shard.StalledNode == 0 {
 			shards = append(shards, shard)
 		}
 	}

@@ -12,10 +12,12 @@ const (
 	maxClusterOptionalMoves = maxClusterMoves / 2
 )
 
-// isMovable reports whether a move that is not a repair may start now.
+// isMovable reports whether a move that is not a repair may start now. Its copy would compete with those of a recovery.
 func (p *planner) isMovable(shard *ShardView) bool {
 	return shard.IsReady && !shard.IsCatalog() && p.moveCount < maxClusterOptionalMoves &&
-		!slices.ContainsFunc(shard.members, func(node *nodeLoad) bool { return !node.IsActive() && !p.canMoveWithout(shard, node) }) &&
+		!slices.ContainsFunc(shard.members, func(node *nodeLoad) bool {
+			return node.isRecovering || (!node.IsActive() && !p.canMoveWithout(shard, node))
+		}) &&
 		p.getNode(shard.Leader).moveCount < maxNodeOptionalMoves
 }
 
@@ -41,7 +43,7 @@ func retainDeadMembers(shard *ShardView, members []*nodeLoad) []*nodeLoad {
 }
 
 func (n *nodeLoad) canReceive() bool {
-	return n.acceptsBalancing() && !n.IsProvisional && n.moveCount < maxNodeOptionalMoves
+	return n.acceptsBalancing() && !n.IsProvisional && !n.isRecovering && n.moveCount < maxNodeOptionalMoves
 }
 
 // startMove plans the first step of a move to members, which are as many as the shard has.

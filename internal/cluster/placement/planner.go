@@ -55,9 +55,6 @@ func (n *NodeView) isLost() bool { return n.State == NodeDead || n.State == Node
 
 func (n *NodeView) isLeaving() bool { return n.Mode == wire.NodeMode_NODE_MODE_DECOMMISSIONED }
 
-// isHealthy is true unless the node reports that it is slow or has a wrong clock.
-func (n *NodeView) isHealthy() bool { return !n.IsDegraded && !n.IsClockUnhealthy }
-
 func (n *NodeView) acceptsRepairs() bool {
 	return (n.State == NodeLive || n.State == NodeStarting) && !n.IsClockUnhealthy && !n.IsDiskFull && !n.isLeaving() && !n.isReserved
 }
@@ -90,9 +87,9 @@ type ShardView struct {
 	IsPresplit bool
 	// IsCold is set once the shard has had little load and the same span for Policy.MergeDelay.
 	IsCold bool
-	// HasLearnerTimedOut is set if the learner has taken too long. StalledNode has or had such a learner, or is 0.
-	HasLearnerTimedOut bool
-	StalledNode        keyspace.NodeID
+	// HasMoveTimedOut and StalledNode follow from its MoveOperator.
+	HasMoveTimedOut bool
+	StalledNode     keyspace.NodeID
 	// startsCooldown is set by the planner for the action of this pass.
 	startsCooldown bool
 	// isPaired is set by the planner for a shard that is about to merge.
@@ -144,6 +141,8 @@ type nodeLoad struct {
 	// totals sums the weights of the node's replicas.
 	totals      weights
 	storedBytes uint64
+	// isRecovering is set if the node, or another voter of one of its shards, is catching up.
+	isRecovering bool
 	// lacksShare is set for a filling node whose size this pass has found below the mean.
 	lacksShare bool
 	// moveCount counts the Raft snapshots that the node is sending or receiving, or will for a move in progress.
@@ -265,6 +264,11 @@ func (p *planner) countShard(shard *ShardView) {
 		return replica == nil || (replica.Role == wire.Role_ROLE_LEARNER && node.State == NodeLive && shard.IsReady)
 	})
 	p.addLeaderLoad(shard, 1)
+	if !shard.IsCatalog() && slices.ContainsFunc(shard.members, func(node *nodeLoad) bool { return node.IsCatchingUp }) {
+		for _, node := range shard.members {
+			node.isRecovering = true
+		}
+	}
 }
 
 // addLeaderLoad adds the shard's load to its leader, or subtracts it if sign is -1. Any member may succeed a leader that is leaving.

@@ -26,27 +26,31 @@ func acceptAnyZone(*zoneNodes, int) bool { return true }
 // planRepairs restores the number of replicas first, and then their spread over zones.
 func (p *planner) planRepairs() {
 	for _, stage := range []func(*ShardView){
-		p.removeLostLearner, p.removeSurplusVoter, p.replaceLostVoter, p.addMissingVoter, p.replaceLeavingVoter, p.spreadOverZones,
+		p.cancelMove, p.removeSurplusVoter, p.replaceLostVoter, p.addMissingVoter, p.replaceLeavingVoter, p.spreadOverZones,
 	} {
 		p.visitReadyShards(stage)
 	}
 }
 
-// removeLostLearner also hides every shard with a membership change in progress from the later stages.
-func (p *planner) removeLostLearner(shard *ShardView) {
+// cancelMove removes a learner that has passed its deadline, is on a node that should lose its replicas, or delays a repair.
+// It also hides every shard with a membership change in progress from the later stages.
+func (p *planner) cancelMove(shard *ShardView) {
 	changing := findChangingReplica(shard.Descriptor)
 	if changing == nil {
 		return
 	}
 	shard.IsReady = false
 	node := p.getNode(changing.Node())
-	// A learner that only balances is not worth waiting for: the shard cannot be repaired meanwhile.
-	isAbandoned := node.State == NodeSilent && changing.ReplacesNodeId != 0 && p.getNode(keyspace.NodeID(changing.ReplacesNodeId)).State == NodeLive
-	if changing.Role == wire.Role_ROLE_LEARNER && (node.isLost() || node.IsDiskFull || node.isLeaving() || isAbandoned ||
-		p.delaysRepair(shard, changing) || p.needsHealthyTarget(shard, changing) || shard.HasLearnerTimedOut) {
+	if changing.Role == wire.Role_ROLE_LEARNER && (shard.HasMoveTimedOut || !p.canKeepLearner(node, changing) || p.delaysRepair(shard, changing)) {
 		shard.Destination = nil
 		p.emitChange(shard, 0, node.ID)
 	}
+}
+
+// canKeepLearner waits for a silent node only if the voter that the learner replaces is not live either.
+func (p *planner) canKeepLearner(node *nodeLoad, learner *wire.Replica) bool {
+	isOptional := learner.ReplacesNodeId != 0 && p.getNode(keyspace.NodeID(learner.ReplacesNodeId)).State == NodeLive
+	return !node.isLost() && !node.isLeaving() && !node.IsDiskFull && (node.State != NodeSilent || !isOptional)
 }
 
 // delaysRepair reports whether the shard could get rid of a lost voter now, but for a learner that replaces none,
@@ -61,46 +65,6 @@ func (p *planner) delaysRepair(shard *ShardView, learner *wire.Replica) bool {
 	return slices.ContainsFunc(shard.members, func(node *nodeLoad) bool {
 		return node.isLost() && (p.findSurplusVoter(shard) == node || p.selectTarget(shard, node, p.makeRepairFilter(shard, node)) != nil)
 	})
-}
-
-// needsHealthyTarget reports whether the shard's majority would depend on learner's unhealthy node, although a healthy one can
-// take or keep the replica. The leader refuses such a replacement. Any other copy continues, because it may be what slows its node.
-func (p *planner) needsHealthyTarget(shard *ShardView, learner *wire.Replica) bool {
-	node := p.getNode(learner.Node())
-	if node.isHealthy() || shard.hasHealthyMajority() {
-		return false
-	}
-	source := &nodeLoad{}
-	if learner.ReplacesNodeId != 0 {
-		if source = p.getNode(keyspace.NodeID(learner.ReplacesNodeId)); !source.isLeaving() && !source.isLost() {
-			// Balancing would start the copy again whenever a node that it degrades has recovered.
-			return node.IsClockUnhealthy && source.State == NodeLive && source.isHealthy()
-		}
-	} else if !node.IsClockUnhealthy { // An additional copy is worth a slow majority.
-		return false
-	}
-	withoutLearner := *shard
-	withoutLearner.Descriptor = shard.Descriptor.CloneVT()
-	withoutLearner.Descriptor.Replicas = slices.DeleteFunc(withoutLearner.Descriptor.Replicas, func(replica *wire.Replica) bool { return replica.ID() == learner.ID() })
-	accepts := p.makeSpreadFilter(&withoutLearner, source)
-	if source.isLost() {
-		accepts = p.makeRepairFilter(&withoutLearner, source)
-	}
-	if source.ID == 0 {
-		accepts = acceptAnyZone
-	}
-	target := p.selectTarget(&withoutLearner, source, accepts)
-	return target != nil && target.isHealthy()
-}
-
-func (s *ShardView) hasHealthyMajority() bool {
-	healthyCount := 0
-	for _, node := range s.members {
-		if node.State == NodeLive && node.isHealthy() {
-			healthyCount++
-		}
-	}
-	return 2*healthyCount > len(s.members)
 }
 
 func (p *planner) replaceLostVoter(shard *ShardView) {

@@ -78,7 +78,7 @@ func (p *planner) reserveSecondNode() {
 // drainReservedNode moves a data replica off a node that joined the catalog, whose cluster has become large, or that is the second of two.
 func (p *planner) drainReservedNode(shard *ShardView) {
 	for _, node := range shard.members {
-		if node.isReserved && !shard.IsCatalog() && shard.Destination == nil && p.moveCount < maxClusterOptionalMoves &&
+		if node.isReserved && !node.isRecovering && !shard.IsCatalog() && shard.Destination == nil && p.moveCount < maxClusterOptionalMoves &&
 			p.moveReplica(shard, node, p.makeSpreadFilter(shard, node)) {
 			return
 		}

@@ -144,6 +144,12 @@ func (l *Leader) HasCaughtUp(member *wire.Replica) bool {
 	return progress.State == tracker.StateReplicate && progress.Match+maxPromotionLag >= l.member.state.AppliedIndex
 }
 
+// MeasureLag returns the applied entries that member lacks. isKnown is false until it has acknowledged one, and while it needs a snapshot.
+func (l *Leader) MeasureLag(member *wire.Replica) (entryCount uint64, isKnown bool) {
+	progress, appliedIndex := l.getProgress(member), l.member.state.AppliedIndex
+	return appliedIndex - min(progress.Match, appliedIndex), progress.Match > 0 && progress.State != tracker.StateSnapshot
+}
+
 // HasUnmatchedMember reports whether a member, live or not, has acknowledged no entry in this term.
 func (l *Leader) HasUnmatchedMember() (isFound bool) {
 	l.member.raft.WithProgress(func(_ uint64, _ raft.ProgressType, progress tracker.Progress) {

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"math"
 	"time"
 
 	"go.etcd.io/raft/v3/tracker"
@@ -56,6 +57,17 @@ func (l *Leader) HandOverTo(target *wire.Replica) bool {
 // HandOverIfPossible begins a handoff if any voter is eligible.
 func (l *Leader) HandOverIfPossible(reason string) bool {
 	return l.tryHandoff(l.chooseSuccessor(false), reason) || l.tryHandoff(l.chooseSuccessor(true), reason)
+}
+
+// shedLeadership begins a handoff for a degraded node, if the shard is in its Conditions.HandoverShare and the successor has spare capacity.
+func (l *Leader) shedLeadership() bool {
+	// Multiples of the golden ratio spread any run of IDs evenly.
+	_, position := math.Modf(float64(l.member.state.Shard.ShardId) * math.Phi)
+	if position >= l.member.host.Conditions().HandoverShare {
+		return false
+	}
+	successor := l.chooseSuccessor(false)
+	return successor != nil && !l.member.getPeer(successor.Node()).IsOverloaded && l.tryHandoff(successor, "its node is slower than its peers")
 }
 
 func (l *Leader) tryHandoff(successor *wire.Replica, reason string) bool {

@@ -60,6 +60,8 @@ type Conditions struct {
 	IsDraining bool
 	// IsDegraded asks leaders to hand over to a member that is not, because the node is slower than its peers.
 	IsDegraded bool
+	// HandoverShare is the part of its shards, from 0 to 1, to which IsDegraded applies so far.
+	HandoverShare float64
 	// WaitsForLeases keeps a member silent while leaders may count on promises of the node's previous run (B4).
 	WaitsForLeases bool
 	// Checkpoint is nil unless the catalog holds one from before this run that the disk satisfies.

@@ -145,7 +145,7 @@ func (l *Leader) Tick() bool {
 		return !l.HandOverIfPossible("its disk is stalled")
 	case conditions.IsDraining:
 		l.HandOverIfPossible("its node is stopping")
-	case conditions.IsDegraded && l.tryHandoff(l.chooseSuccessor(false), "its node is slower than its peers"):
+	case conditions.IsDegraded && l.shedLeadership():
 	case conditions.IsDiskFull && l.member.HasQuorumWithSpace(0) && l.tryHandoff(l.chooseSuccessor(false), "its disk is full"):
 	default:
 		return true

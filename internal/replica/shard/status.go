@@ -26,6 +26,9 @@ type Status struct {
 	SafePointVersion uint64
 	View             *View
 	heldFences       *[]*wire.Fence
+	// HasLearnerSnapshot is set on a leader whose learner has its snapshot. That learner lacks LearnerLag applied entries.
+	HasLearnerSnapshot bool
+	LearnerLag         uint64
 	// HasGarbage is set if a higher watermark would free something.
 	HasGarbage bool
 	// ImplicitWatermarkAt is the monotonic time from which an idle leader reports Host.GetWatermarkLimit.
@@ -44,12 +47,16 @@ func (r *Replica) Status() *Status { return r.status.Load() }
 func (r *Replica) GetLoggedTerm() uint64 { return r.log.HardState().Term }
 
 func (r *Replica) makeStatus() Status {
-	return Status{
+	status := Status{
 		Status: r.Member.GetStatus(), Descriptor: r.state.Shard, Merge: r.state.Merge, Replica: r.Member.ID(),
 		Holds: r.view.holds.Load(), SafePointVersion: r.state.SafePointVersion, heldFences: r.heldFences,
 		HasCommitted: consensus.HasAppliedEntry(r.state), Watermark: hlc.Timestamp(r.state.Watermark), View: r.view,
 		HasGarbage: hlc.Timestamp(r.state.Watermark) < r.garbageUntil, ImplicitWatermarkAt: r.cleanup.nextAt + implicitDelay,
 	}
+	if learner := r.state.Shard.FindByRole(wire.Role_ROLE_LEARNER); learner != nil && r.leader != nil {
+		status.LearnerLag, status.HasLearnerSnapshot = r.leader.MeasureLag(learner)
+	}
+	return status
 }
 
 func (r *Replica) publishStatus() {

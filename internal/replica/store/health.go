@@ -29,7 +29,8 @@ type nodeHealth struct {
 	trafficCount   uint64
 	scheduling     health.SchedulingMeter
 	monitor        health.Monitor
-	updatedAt      time.Duration
+	// The process had used processTime of each core at updatedAt.
+	updatedAt, processTime time.Duration
 }
 
 func (h *nodeHealth) getStatus() health.Status {
@@ -61,8 +62,9 @@ func (s *Store) tickHealth(now hlc.Reading, interval time.Duration) {
 	if now.Monotonic-h.updatedAt < lease.HeartbeatInterval {
 		return
 	}
-	h.updatedAt = now.Monotonic
 	sample := health.Sample{Sync: h.getSyncDelay(now), Peers: s.peers.SamplePeers(now)}
+	sample.Utilization = float64(processTime-h.processTime) / float64(now.Monotonic-h.updatedAt)
+	h.updatedAt, h.processTime = now.Monotonic, processTime
 	sample.Scheduling, sample.OwnWork = h.scheduling.GetDelays(now.Monotonic)
 	if s.admission.wasOverloaded(now.Monotonic) {
 		sample.Queue = burstTimeout

@@ -29,6 +29,7 @@ func (s *Store) readConditions() consensus.Conditions {
 		SyncLatency:    time.Duration(s.syncer.lastLatency.Load()),
 		IsDiskStalled:  s.syncer.getSyncAge(now) > diskStallTimeout,
 		IsDegraded:     s.health.getStatus().IsDegraded(),
+		HandoverShare:  s.health.getStatus().HandoverShare,
 		IsDraining:     s.isDraining.Load(),
 		IsDiskFull:     s.config.Space.IsFull(),
 		Checkpoint:     s.checkpointer.inherited.Load(),

@@ -23,6 +23,9 @@ type ReplicaStatus struct {
 	IsMerging bool
 	// RequestCount counts the requests that the replica has taken as leader since it was opened.
 	RequestCount uint64
+	// HasLearnerSnapshot and LearnerLag are those of shard.Status.
+	HasLearnerSnapshot bool
+	LearnerLag         uint64
 	// IsRecovering is set from a start without proof that the disk is current until the replica has caught up (R3).
 	IsRecovering bool
 	// AwaitedNodes are the silent nodes that it waits for. A sole voter names its own node.
@@ -37,7 +40,7 @@ func (s *Store) describeReplica(replica *shard.Replica, now time.Duration) Repli
 	}
 	return ReplicaStatus{
 		Route: status.Route(), Replica: status.Replica, IsLeader: status.IsLeader, IsServing: status.IsServing, Watermark: watermark, HasGarbage: status.HasGarbage,
-		IsMerging: status.Merge != nil, RequestCount: replica.RequestCount(),
+		IsMerging: status.Merge != nil, RequestCount: replica.RequestCount(), HasLearnerSnapshot: status.HasLearnerSnapshot, LearnerLag: status.LearnerLag,
 		IsRecovering: status.Recovery != nil, AwaitedNodes: status.Recovery.GetAwaitedNodes(),
 	}
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/driftproof/driftproof/internal/testing/knownissue"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -123,6 +122,6 @@ func TestOnlyALastingSlowMajorityAcceptsAMoveToASlowDisk(t *testing.T) {
 func TestLearnerWhoseClockDisagreesWithAVotersIsRemoved(t *testing.T) {
 	runWithBlockedMove(t, false, (*blockedMove).setDisagreeingClocks, func(m *blockedMove) {
 		isRemoved := isTrueWithin(m.cluster, time.Minute, func() bool { return m.findDescriptor(m.remaining, "right").FindByNode(m.added.id) == nil })
-		require.True(knownissue.ExpectFailure(t), isRemoved, "the learner blocks all other changes of its shard")
+		require.True(m.cluster, isRemoved, "the learner blocks all other changes of its shard")
 	})
 }
