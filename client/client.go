@@ -151,7 +151,7 @@ func Connect(ctx context.Context, endpoints []string, options ...ConnectOption) 
 		return batchconn.NewPool(batchconn.Config{Dialer: dialer, GetClusterID: func() string { return shardRouter.GetClusterID() }})
 	}, func() { shardRouter.ClearRoutes() })
 	shardRouter = router.New(router.Config{Caller: pool, Runtime: task.System{}, Seeds: endpoints, Zone: config.zone})
-	if err := shardRouter.Refresh(ctx); err != nil {
+	if err := shardRouter.RefreshNodes(ctx); err != nil {
 		pool.close()
 		return nil, wrapError(ctx, err)
 	}

@@ -35,9 +35,9 @@ func (s *Session) PublishReservedTenant(ctx context.Context, id keyspace.TenantI
 	return decodeTenant(response.GetTenant()), response.GetTenant().GetHasRestoredLimit(), err
 }
 
-// SplitScan returns queries that cover the pinned tenant in key order, one for each of its shards in the cached directory.
+// SplitScan returns queries that cover the pinned tenant in key order, one for each of its shards.
 func (t *Tenant) SplitScan() []ScanQuery {
-	parts := t.session.db.router.SplitByShard(keyspace.TenantSpan(t.pinnedID))
+	parts := t.session.db.router.SplitByShard(context.Background(), keyspace.TenantSpan(t.pinnedID))
 	queries := make([]ScanQuery, len(parts))
 	for index, part := range parts[1:] {
 		queries[index].End, queries[index+1].Start = part.Start.UserKey(), part.Start.UserKey()

@@ -69,7 +69,7 @@ func (t *Tenant) Locate(ctx context.Context, key []byte) (Location, error) {
 	for _, replica := range shard.GetReplicas() {
 		address, isKnown := router.FindAddress(replica.Node())
 		for ; !isKnown; address, isKnown = router.FindAddress(replica.Node()) {
-			if err := router.Refresh(ctx); err != nil {
+			if err := router.RefreshNodes(ctx); err != nil {
 				return Location{}, err
 			}
 		}

@@ -16,7 +16,7 @@ type shardScanner func(ctx context.Context, view readView, keys keyRange) *wire.
 func (db *DB) scanLastShard(ctx context.Context, view readView, keys keyRange, scanShard shardScanner) *wire.Response {
 	span := keyspace.UserSpan(view.tenant, keys.start, keys.end)
 	for {
-		parts := db.router.SplitByShard(span)
+		parts := db.router.SplitByShard(ctx, span)
 		start := parts[len(parts)-1].Start.UserKey()
 		response := scanShard(ctx, view, keyRange{start, keys.end})
 		switch {

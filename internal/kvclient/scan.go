@@ -228,7 +228,7 @@ func (t *Tenant) scanRange(ctx context.Context, view readView, query *ScanQuery,
 		return scanShard(ctx, view, keys)
 	}
 	span := keyspace.UserSpan(view.tenant, keys.start, keys.end)
-	if view.at == 0 && len(db.router.SplitByShard(span)) == 1 {
+	if view.at == 0 && len(db.router.SplitByShard(ctx, span)) == 1 {
 		// One shard's current read is fresh only if that shard still holds the whole span: it may have split.
 		response := scanNextShard(ctx, view, keys)
 		if !isFenced(response) && (len(response.ResumeKey) == 0 || routeCovers(response.Route, span)) {

@@ -49,7 +49,7 @@ func (t *Tenant) GetUsage(ctx context.Context, options ReadOptions) (Usage, erro
 
 // measureTenant sums disjoint key ranges, so a concurrent split or merge cannot make it count a key twice.
 func (db *DB) measureTenant(ctx context.Context, view readView) *wire.Response {
-	parts := db.router.SplitByShard(keyspace.TenantSpan(view.tenant))
+	parts := db.router.SplitByShard(ctx, keyspace.TenantSpan(view.tenant))
 	responses := make([]*wire.Response, len(parts))
 	task.RunParallel(db.runtime, len(parts), usageConcurrency, func(index int) {
 		keys := keyRange{start: parts[index].Start.UserKey()}

@@ -111,6 +111,16 @@ func (c *cache) listNodes() []*wire.Node {
 	return slices.SortedFunc(maps.Values(*c.nodes.Load()), func(a, b *wire.Node) int { return cmp.Compare(a.Id, b.Id) })
 }
 
+func (c *cache) listRemovedNodeIDs() (ids []uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for id := range c.removedNodes {
+		ids = append(ids, uint64(id))
+	}
+	slices.Sort(ids)
+	return ids
+}
+
 func (c *cache) getClusterID() string {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

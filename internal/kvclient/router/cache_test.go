@@ -89,10 +89,10 @@ func TestNewestAddressWins(t *testing.T) {
 }
 
 func TestSplitByShardCoversGaps(t *testing.T) {
-	router := New(Config{Runtime: task.System{}})
+	router := New(Config{Caller: &fakeCaller{directory: func(string) *wire.Directory { return makeDirectory() }}, Runtime: task.System{}})
 	router.Learn(makeDirectory(makeRoute(3, 2, "c", "f", 1, 1), makeRoute(4, 2, "k", "x", 1, 1)))
 	var bounds []string
-	for _, part := range router.SplitByShard(keyspace.UserSpan(testTenant, []byte("d"), []byte("p"))) {
+	for _, part := range router.SplitByShard(t.Context(), keyspace.UserSpan(testTenant, []byte("d"), []byte("p"))) {
 		bounds = append(bounds, fmt.Sprintf("%s-%s", part.Start.UserKey(), part.End.UserKey()))
 	}
 	require.Equal(t, []string{"d-f", "f-k", "k-p"}, bounds)

@@ -138,7 +138,7 @@ func (d *delivery) attempt(ctx context.Context, node keyspace.NodeID) (response 
 	address, isKnown := d.router.cache.findAddress(node)
 	if !isKnown {
 		d.callError = fmt.Errorf("the address of node %d is unknown", node)
-		d.router.refresher.start(minRefreshInterval)
+		d.router.refresher.start(nodeLookup, minRefreshInterval)
 		return nil, false
 	}
 	return d.attemptAt(ctx, address)
@@ -319,7 +319,7 @@ func (d *delivery) awaitSignal(ctx context.Context, signal task.Signal, timeout 
 
 // awaitDirectory waits for a refresh, because the cache has no route for the key.
 func (d *delivery) awaitDirectory(ctx context.Context) {
-	if refresh := d.router.refresher.start(minRefreshInterval); refresh != nil {
+	if refresh := d.router.refresher.start(d.router.makeGapLookup(d.request), minRefreshInterval); refresh != nil {
 		d.awaitSignal(ctx, refresh.finished, maxSharedWait)
 	} else {
 		d.backOff(ctx)

@@ -11,7 +11,6 @@ import (
 
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/base/task"
-	"github.com/driftproof/driftproof/internal/testing/knownissue"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -93,7 +92,7 @@ func TestClientStopsDialingARemovedNode(t *testing.T) {
 		node.Learn(&wire.Directory{RemovedNodeIds: []uint64{4}})
 		require.Equal(t, 3, node.CountNodes())
 		countRefusedCalls(time.Hour)
-		require.Zero(knownissue.ExpectFailure(t), countRefusedCalls(time.Minute), "calls to the node, an hour after its removal")
+		require.Zero(t, countRefusedCalls(time.Minute), "calls to the node, an hour after its removal")
 	})
 }
 

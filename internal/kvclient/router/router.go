@@ -1,6 +1,6 @@
 // Package router delivers a request to the leader of its shard.
 //
-// It caches the shard directory, follows redirects, retries until the deadline,
+// It caches the routes that it needs, follows redirects, retries until the deadline,
 // and keeps rule T11: a write takes effect at most once, and is reported as not
 // applied only if that is certain. It obeys the determinism rules of package task.
 package router
@@ -100,7 +100,7 @@ func (r *Router) deliverToLeader(ctx context.Context, request *wire.Request, cla
 		}
 		node := search.selectNode(route)
 		if node == 0 {
-			search.awaitNextRound(ctx, &delivery)
+			search.awaitNextRound(ctx, &delivery, route)
 			continue
 		}
 		request.RelayToNodeId = uint64(search.getRelayTarget(route, node))
@@ -110,7 +110,7 @@ func (r *Router) deliverToLeader(ctx context.Context, request *wire.Request, cla
 		if isFinal {
 			r.backpressure.recordResponse(request, response, delivery.now, r.runtime.Now)
 			if isRelayed { // The response does not show whether the unreachable node still leads.
-				r.refresher.start(minRefreshInterval)
+				r.refresher.start(makeShardLookup(request, route), minRefreshInterval)
 			} else if uint64(node) != route.LeaderNodeId && isLeaderResponse(request, response) {
 				r.cache.setLeader(route.Shard, node)
 			}
@@ -147,34 +147,10 @@ func (r *Router) DoOnNode(ctx context.Context, node keyspace.NodeID, request *wi
 			return delivery.conclude(wire.Refusef(wire.Code_CODE_UNAVAILABLE,
 				"node %d has no replica of shard %d that can serve the request", node, request.ShardId))
 		}
-		r.refresher.start(staleRefreshInterval)
+		r.refresher.start(nodeLookup, staleRefreshInterval)
 		delivery.backOff(ctx)
 	}
 	return delivery.conclude(delivery.describeFailure(ctx))
-}
-
-// Refresh fetches the directory from one node. It retries until ctx's deadline.
-func (r *Router) Refresh(ctx context.Context) error {
-	ctx, cancel := r.WithDefaultTimeout(ctx)
-	defer cancel()
-	cause := errors.New("no node has answered")
-	for {
-		if refresh := r.refresher.start(minRefreshInterval); refresh != nil && refresh.finished.Wait(ctx) == nil {
-			cause = refresh.err
-			if cause == nil {
-				return nil
-			}
-		}
-		if refusal, _ := errors.AsType[*wire.Error](cause); refusal != nil && refusal.Code == wire.Code_CODE_UNAUTHENTICATED {
-			return refusal
-		}
-		if errors.Is(cause, ErrClosed) {
-			return wire.Errorf(wire.Code_CODE_UNAVAILABLE, "%v", ErrClosed)
-		}
-		if err := r.runtime.Sleep(ctx, minRefreshInterval); err != nil {
-			return wire.Errorf(wire.Code_CODE_UNAVAILABLE, "fetching the directory: %v: %v", err, cause)
-		}
-	}
 }
 
 // WithDefaultTimeout applies wire.DefaultTimeout, or the Duration of WithIdleTimeout, unless ctx has a deadline, so that several requests can share it.

@@ -98,7 +98,7 @@ func (s *leaderSearch) observeRefusal(node keyspace.NodeID, response *wire.Respo
 // awaitNextRound waits after a round that found no leader. One request for each shard, the probe,
 // polls with a short backoff. The others wait for it to finish, so that the requests that
 // accumulate during a failover do not flood the replicas that are electing a leader.
-func (s *leaderSearch) awaitNextRound(ctx context.Context, d *delivery) {
+func (s *leaderSearch) awaitNextRound(ctx context.Context, d *delivery, route *wire.Route) {
 	s.hint, s.triedCount, s.hasRepeated = 0, 0, false
 	if s.probedShard != s.shard {
 		s.finishProbe()
@@ -109,7 +109,7 @@ func (s *leaderSearch) awaitNextRound(ctx context.Context, d *delivery) {
 		}
 		s.probedShard = s.shard
 	}
-	s.router.refresher.start(staleRefreshInterval)
+	s.router.refresher.start(makeShardLookup(d.request, route), staleRefreshInterval)
 	d.backOff(ctx)
 }
 

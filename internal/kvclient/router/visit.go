@@ -42,7 +42,7 @@ func (r *Router) VisitShards(ctx context.Context, span keyspace.Span, request *w
 		defer mutex.Unlock()
 		return firstError != nil
 	}
-	parts := r.SplitByShard(span)
+	parts := r.SplitByShard(ctx, span)
 	task.RunParallel(r.runtime, len(parts), visitConcurrency, func(index int) {
 		if !hasFailed() {
 			r.visitPart(ctx, parts[index], request.CloneVT(), report)
@@ -71,10 +71,18 @@ func (r *Router) visitPart(ctx context.Context, part keyspace.Span, request *wir
 	}
 }
 
-// SplitByShard divides a non-empty span at the cached shard boundaries. The parts cover span, in key order.
-func (r *Router) SplitByShard(span keyspace.Span) []keyspace.Span {
+// SplitByShard divides a non-empty span at the shard boundaries. The parts cover span, in key order.
+// It looks up the routes that the cache lacks, but a part may hold several shards if that fails or a route is stale.
+func (r *Router) SplitByShard(ctx context.Context, span keyspace.Span) []keyspace.Span {
+	routes := listOverlapping(r.cache.routes.Load(), span)
+	if start := findFirstGap(routes, span); start != nil {
+		missing := lookup{id: lookupID{start: string(start), end: string(span.End), isComplete: true}, span: keyspace.Span{Start: start, End: span.End}}
+		if refresh := r.refresher.start(missing, minRefreshInterval); refresh != nil && refresh.finished.Wait(ctx) == nil {
+			routes = listOverlapping(r.cache.routes.Load(), span)
+		}
+	}
 	var parts []keyspace.Span
-	for _, route := range listOverlapping(r.cache.routes.Load(), span) {
+	for _, route := range routes {
 		for _, boundary := range [...]keyspace.Key{route.Shard.StartKey, route.Shard.EndKey} {
 			if bytes.Compare(boundary, span.Start) > 0 && (len(span.End) == 0 || bytes.Compare(boundary, span.End) < 0) {
 				parts = append(parts, keyspace.Span{Start: span.Start, End: boundary})
@@ -83,6 +91,19 @@ func (r *Router) SplitByShard(span keyspace.Span) []keyspace.Span {
 		}
 	}
 	return append(parts, span)
+}
+
+// findFirstGap returns the first key of span that no route holds, or nil. routes overlap span, and are in key order.
+func findFirstGap(routes []*wire.Route, span keyspace.Span) keyspace.Key {
+	for _, route := range routes {
+		if bytes.Compare(route.Shard.StartKey, span.Start) > 0 {
+			break
+		}
+		if span.Start = route.Shard.EndKey; len(span.Start) == 0 || span.IsEmpty() {
+			return nil
+		}
+	}
+	return span.Start
 }
 
 // ReadFreshTimestamp returns a timestamp above after, and at or above every write in a non-empty

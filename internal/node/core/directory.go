@@ -10,8 +10,12 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// directoryLifetime is how long one encoding of the directory's first page answers all requests.
-const directoryLifetime = 100 * time.Millisecond
+// The routes of the local replicas, and an encoding of the directory's first page, answer all requests
+// for directoryLifetime. That rises to lifetimePerReplica for each replica, about 30 times what it costs to list.
+const (
+	directoryLifetime  = 100 * time.Millisecond
+	lifetimePerReplica = 50 * time.Microsecond
+)
 
 // directoryCache makes the cost of encoding the first page independent of the number of clients.
 type directoryCache struct {
@@ -28,16 +32,16 @@ func (c *incarnation) encodeDirectory(request *wire.Request) *wire.Response {
 	if length := len(request.Key); length > 0 && length < keyspace.PrefixBytes {
 		return wire.Refusef(wire.Code_CODE_INVALID_ARGUMENT, "the directory's start key has %d bytes, expected 0 or at least %d", length, keyspace.PrefixBytes)
 	}
-	limitBytes := router.DirectoryPageBytes
+	limitBytes := min(int(request.Limit), router.DirectoryPageBytes)
 	if request.Limit == 0 { // A client of cluster version 2 reads only one page.
 		limitBytes = math.MaxInt
 	}
-	page := c.getDirectoryPage(keyspace.Span{Start: request.Key, End: request.EndKey}, limitBytes)
+	page := c.getDirectoryPage(keyspace.Span{Start: request.Key, End: request.EndKey}, limitBytes, request.OmitOtherNodes)
 	return &wire.Response{Value: page.value, ResumeKey: page.resumeKey}
 }
 
 // getDirectoryPage takes a span whose Start may be empty.
-func (c *incarnation) getDirectoryPage(span keyspace.Span, limitBytes int) directoryPage {
+func (c *incarnation) getDirectoryPage(span keyspace.Span, limitBytes int, omitsOtherNodes bool) directoryPage {
 	n, cache := c.node, &c.directoryCache
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
@@ -47,13 +51,16 @@ func (c *incarnation) getDirectoryPage(span keyspace.Span, limitBytes int) direc
 			local.Routes = append(local.Routes, replica.Route)
 		}
 		n.router.Learn(local)
-		cache.firstPages, cache.expiresAt = map[int]directoryPage{}, n.config.Runtime.Now().Add(directoryLifetime)
+		cache.firstPages, cache.expiresAt = map[int]directoryPage{}, n.config.Runtime.Now().Add(max(directoryLifetime, time.Duration(len(local.Routes))*lifetimePerReplica))
 	}
-	isFirstPage := len(span.Start) == 0 && len(span.End) == 0
+	isFirstPage := len(span.Start) == 0 && len(span.End) == 0 && !omitsOtherNodes
 	if page, isCached := cache.firstPages[limitBytes]; isCached && isFirstPage {
 		return page
 	}
 	directory, resumeKey := n.router.ExportDirectoryPage(keyspace.FullSpan().Intersect(span), limitBytes)
+	if omitsOtherNodes {
+		router.OmitOtherNodes(directory)
+	}
 	page := directoryPage{value: wire.Marshal(directory), resumeKey: resumeKey}
 	if isFirstPage {
 		cache.firstPages[limitBytes] = page

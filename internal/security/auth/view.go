@@ -80,7 +80,7 @@ func (v *tenantView) filterDirectory(page *wire.Response) *wire.Response {
 	if err := directory.UnmarshalVT(page.Value); err != nil {
 		return wire.ErrorResponse(err)
 	}
-	visible := &wire.Directory{ClusterId: directory.ClusterId}
+	visible := &wire.Directory{ClusterId: directory.ClusterId, RemovedNodeIds: directory.RemovedNodeIds}
 	for _, route := range directory.Routes {
 		if clipped := v.clipRoute(route); clipped != nil {
 			visible.Routes = append(visible.Routes, clipped)

@@ -74,7 +74,7 @@ func (c *cluster) splitShard(ctx context.Context, e *event) bool {
 		return false
 	}
 	span := keyspace.TenantSpan(tenant.Info().ID)
-	parts := c.operator.SplitByShard(span)
+	parts := c.operator.SplitByShard(ctx, span)
 	scan := localcluster.MakeRequest(wire.Operation_OPERATION_SCAN, parts[e.IntN(len(parts))].Start)
 	scan.Limit = splitScanSize
 	items := c.operator.Do(ctx, scan).Items
