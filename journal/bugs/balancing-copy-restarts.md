@@ -10,3 +10,5 @@
 A fix of both needs the controller to know that the copy has finished.
 
 **Test.** The `balancing` case of `TestUnhealthyLearnerIsReplacedIfTheMajorityWouldNeedIt`, which the removal had changed, is restored.
+
+**Later.** [A deadline for progress](../decisions/move-operator.md) fixed both, and replaced that test.

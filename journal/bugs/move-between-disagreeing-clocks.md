@@ -11,4 +11,4 @@
 **Test.** `TestMoveWaitsIfTheRemainingClocksDisagreeWithEachOther` fails without the fix, for the move of a follower and of the leader.
 
 **Open.** Another independent model showed that the controller keeps such a learner until it times out, after 10 minutes, because it judges each clock alone.
-No fix was tried. `TestLearnerWhoseClockDisagreesWithAVotersIsRemoved` is expected to fail.
+[A deadline for progress](../decisions/move-operator.md) has fixed that since.
