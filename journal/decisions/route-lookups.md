@@ -21,4 +21,4 @@ The periodic refresh also carries the IDs of removed nodes. A released node igno
 | Evicting unused routes | A route costs less than the tenant's handle that caused it |
 
 **Cost.** The first request to a tenant takes one more round trip. A leader that changed while the client was idle costs a redirect, which the periodic download sometimes saved.
-A node lists its replicas for these answers at most ten times a second, and less often from 2,000 replicas on, because lookups now arrive steadily.
+The first version listed all local replicas four times a second for these answers, as for the whole directory, which took a fifth of the CPU time of a node with 5,000 replicas. A lookup now visits only its own.

@@ -93,6 +93,11 @@ func (r *Router) SplitByShard(ctx context.Context, span keyspace.Span) []keyspac
 	return append(parts, span)
 }
 
+// HasGap reports whether the cache lacks the route of some key of span.
+func (r *Router) HasGap(span keyspace.Span) bool {
+	return !span.IsEmpty() && findFirstGap(listOverlapping(r.cache.routes.Load(), span), span) != nil
+}
+
 // findFirstGap returns the first key of span that no route holds, or nil. routes overlap span, and are in key order.
 func findFirstGap(routes []*wire.Route, span keyspace.Span) keyspace.Key {
 	for _, route := range routes {
