@@ -142,7 +142,7 @@ type shardRound struct {
 // visitShards makes a current read above view's timestamps on each shard with keys. With checksKeys it also
 // updates unchangedThrough, and replaces the call's previous hold with one of the given duration, which may be 0.
 func (m *multiGet) visitShards(ctx context.Context, view readView, checksKeys bool, hold time.Duration) (shardRound, error) {
-	groups := m.groupByShard(view.tenant)
+	groups := m.groupByShard(ctx, view.tenant)
 	responses, errs := make([][]*wire.Response, len(groups)), make([]error, len(groups))
 	m.db.runParallel(ctx, len(groups), func(position int) {
 		request := &wire.Request{
@@ -180,11 +180,11 @@ func (m *multiGet) visitShards(ctx context.Context, view readView, checksKeys bo
 	return round, nil
 }
 
-// groupByShard returns the indexes of the keys of each cached shard that has some, in key order.
-func (m *multiGet) groupByShard(tenant keyspace.TenantID) (groups [][]int) {
+// groupByShard returns the indexes of the keys of each shard that has some, in key order.
+func (m *multiGet) groupByShard(ctx context.Context, tenant keyspace.TenantID) (groups [][]int) {
 	indexes := listIndexes(len(m.keys))
 	slices.SortFunc(indexes, func(a, b int) int { return bytes.Compare(m.keys[a], m.keys[b]) })
-	for _, part := range m.db.router.SplitByShard(m.coverKeys(tenant, indexes)) {
+	for _, part := range m.db.router.SplitByShard(ctx, m.coverKeys(tenant, indexes)) {
 		count := 0
 		for count < len(indexes) && part.Contains(tenant, m.keys[indexes[count]]) {
 			count++

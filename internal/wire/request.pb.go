@@ -62,7 +62,7 @@ const (
 	// To the catalog's leader, which passes it to its controller. value: ControlRequest -> value: ControlResponse.
 	Operation_OPERATION_CONTROL Operation = 12
 	// To any node. key, end_key, limit -> value: Directory, resume_key. These keys include the tenant's prefix. The routes
-	// are the catalog's and those that overlap the keys, in pages unless limit is 0. Cluster version 2 returns all routes.
+	// are the catalog's and those that overlap the keys, in pages of about limit bytes unless that is 0. Cluster version 2 returns all routes.
 	Operation_OPERATION_DIRECTORY Operation = 13
 	// To any node, answered at once: shows that the process is running.
 	Operation_OPERATION_PING Operation = 14
@@ -416,10 +416,12 @@ type Request struct {
 	// The keys that a timestamp read compares. Cluster version 3 ignores them.
 	CheckedKeys []*CheckedKey `protobuf:"bytes,130,rep,name=checked_keys,json=checkedKeys,proto3" json:"checked_keys,omitempty"`
 	// A timestamp read ends the hold of this reader, and then holds writes to checked_keys for up to hold_ms.
-	ReaderId      uint64 `protobuf:"fixed64,131,opt,name=reader_id,json=readerId,proto3" json:"reader_id,omitempty"`
-	HoldMs        uint32 `protobuf:"varint,132,opt,name=hold_ms,json=holdMs,proto3" json:"hold_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReaderId uint64 `protobuf:"fixed64,131,opt,name=reader_id,json=readerId,proto3" json:"reader_id,omitempty"`
+	HoldMs   uint32 `protobuf:"varint,132,opt,name=hold_ms,json=holdMs,proto3" json:"hold_ms,omitempty"`
+	// OPERATION_DIRECTORY lists only the nodes that its routes name. An earlier build lists all.
+	OmitOtherNodes bool `protobuf:"varint,171,opt,name=omit_other_nodes,json=omitOtherNodes,proto3" json:"omit_other_nodes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
@@ -737,6 +739,13 @@ func (x *Request) GetHoldMs() uint32 {
 		return x.HoldMs
 	}
 	return 0
+}
+
+func (x *Request) GetOmitOtherNodes() bool {
+	if x != nil {
+		return x.OmitOtherNodes
+	}
+	return false
 }
 
 // TransactionStep is a condition and a write on one key. Keys are distinct within a transaction.
@@ -1484,7 +1493,7 @@ type Directory struct {
 	ClusterId string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	Routes    []*Route               `protobuf:"bytes,2,rep,name=routes,proto3" json:"routes,omitempty"`
 	Nodes     []*Node                `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	// Only in a ReportResponse: retired nodes that hold no replica.
+	// Retired nodes that hold no replica.
 	RemovedNodeIds []uint64 `protobuf:"varint,4,rep,packed,name=removed_node_ids,json=removedNodeIds,proto3" json:"removed_node_ids,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -1552,7 +1561,7 @@ var File_internal_wire_request_proto protoreflect.FileDescriptor
 
 const file_internal_wire_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/request.proto\x12\x16driftproof.internal.v1\x1a\x19internal/wire/shard.proto\x1a\x1binternal/wire/version.proto\"\xc6\v\n" +
+	"\x1binternal/wire/request.proto\x12\x16driftproof.internal.v1\x1a\x19internal/wire/shard.proto\x1a\x1binternal/wire/version.proto\"\xf1\v\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12?\n" +
 	"\toperation\x18\x02 \x01(\x0e2!.driftproof.internal.v1.OperationR\toperation\x12\x19\n" +
@@ -1602,7 +1611,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x0ereservation_id\x18\xcb\x02 \x01(\x04R\rreservationId\x12F\n" +
 	"\fchecked_keys\x18\x82\x01 \x03(\v2\".driftproof.internal.v1.CheckedKeyR\vcheckedKeys\x12\x1c\n" +
 	"\treader_id\x18\x83\x01 \x01(\x06R\breaderId\x12\x18\n" +
-	"\ahold_ms\x18\x84\x01 \x01(\rR\x06holdMsJ\x04\b\x1b\x10\x1cJ\x04\b!\x10\"\"\xea\x01\n" +
+	"\ahold_ms\x18\x84\x01 \x01(\rR\x06holdMs\x12)\n" +
+	"\x10omit_other_nodes\x18\xab\x01 \x01(\bR\x0eomitOtherNodesJ\x04\b\x1b\x10\x1cJ\x04\b!\x10\"\"\xea\x01\n" +
 	"\x0fTransactionStep\x12?\n" +
 	"\toperation\x18\x01 \x01(\x0e2!.driftproof.internal.v1.OperationR\toperation\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +

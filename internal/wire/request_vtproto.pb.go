@@ -61,6 +61,7 @@ func (m *Request) CloneVT() *Request {
 	r.ReservationId = m.ReservationId
 	r.ReaderId = m.ReaderId
 	r.HoldMs = m.HoldMs
+	r.OmitOtherNodes = m.OmitOtherNodes
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -435,6 +436,18 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x14
 		i--
 		dAtA[i] = 0xd0
+	}
+	if m.OmitOtherNodes {
+		i--
+		if m.OmitOtherNodes {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.HoldMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HoldMs))
@@ -1655,6 +1668,9 @@ func (m *Request) SizeVT() (n int) {
 	if m.HoldMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HoldMs))
 	}
+	if m.OmitOtherNodes {
+		n += 3
+	}
 	if m.ReservedBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReservedBytes))
 	}
@@ -2764,6 +2780,26 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 171:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmitOtherNodes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OmitOtherNodes = bool(v != 0)
 		case 330:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReservedBytes", wireType)
@@ -5507,6 +5543,26 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 171:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmitOtherNodes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OmitOtherNodes = bool(v != 0)
 		case 330:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReservedBytes", wireType)
