@@ -3051,8 +3051,12 @@ type CatalogRoot struct {
 	LastShardId uint64        `protobuf:"varint,13,opt,name=last_shard_id,json=lastShardId,proto3" json:"last_shard_id,omitempty"`
 	// The highest shard ID in the BootstrapPlan.
 	LastInitialShardId uint64 `protobuf:"varint,14,opt,name=last_initial_shard_id,json=lastInitialShardId,proto3" json:"last_initial_shard_id,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The lowest sequence number of a new tenant or snapshot. It is 0 below cluster version 4.
+	IdFloor uint64 `protobuf:"varint,90,opt,name=id_floor,json=idFloor,proto3" json:"id_floor,omitempty"`
+	// The last_tenant_id before the first one at or above MinIDFloor. See GetLastConsecutiveTenantID.
+	LastTenantIdBeforeFloor uint64 `protobuf:"varint,91,opt,name=last_tenant_id_before_floor,json=lastTenantIdBeforeFloor,proto3" json:"last_tenant_id_before_floor,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *CatalogRoot) Reset() {
@@ -3186,6 +3190,20 @@ func (x *CatalogRoot) GetLastShardId() uint64 {
 func (x *CatalogRoot) GetLastInitialShardId() uint64 {
 	if x != nil {
 		return x.LastInitialShardId
+	}
+	return 0
+}
+
+func (x *CatalogRoot) GetIdFloor() uint64 {
+	if x != nil {
+		return x.IdFloor
+	}
+	return 0
+}
+
+func (x *CatalogRoot) GetLastTenantIdBeforeFloor() uint64 {
+	if x != nil {
+		return x.LastTenantIdBeforeFloor
 	}
 	return 0
 }
@@ -4057,7 +4075,7 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x122\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x1c.driftproof.internal.v1.NodeR\x05nodes\x12:\n" +
 	"\x06shards\x18\x03 \x03(\v2\".driftproof.internal.v1.DescriptorR\x06shards\x12O\n" +
-	"\x0fcluster_version\x18F \x01(\v2&.driftproof.internal.v1.ClusterVersionR\x0eclusterVersion\"\xdd\x04\n" +
+	"\x0fcluster_version\x18F \x01(\v2&.driftproof.internal.v1.ClusterVersionR\x0eclusterVersion\"\xb6\x05\n" +
 	"\vCatalogRoot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12O\n" +
 	"\x0fcluster_version\x18F \x01(\v2&.driftproof.internal.v1.ClusterVersionR\x0eclusterVersion\x12\x1d\n" +
@@ -4077,7 +4095,9 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\x10last_snapshot_id\x18\v \x01(\x04R\x0elastSnapshotId\x12>\n" +
 	"\arestore\x18( \x01(\v2$.driftproof.internal.v1.RestoreStateR\arestore\x12\"\n" +
 	"\rlast_shard_id\x18\r \x01(\x04R\vlastShardId\x121\n" +
-	"\x15last_initial_shard_id\x18\x0e \x01(\x04R\x12lastInitialShardIdJ\x04\b\f\x10\r\"\xc3\x01\n" +
+	"\x15last_initial_shard_id\x18\x0e \x01(\x04R\x12lastInitialShardId\x12\x19\n" +
+	"\bid_floor\x18Z \x01(\x04R\aidFloor\x12<\n" +
+	"\x1blast_tenant_id_before_floor\x18[ \x01(\x04R\x17lastTenantIdBeforeFloorJ\x04\b\f\x10\r\"\xc3\x01\n" +
 	"\x0eDeletionRecord\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +

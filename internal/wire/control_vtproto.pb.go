@@ -1153,6 +1153,8 @@ func (m *CatalogRoot) CloneVT() *CatalogRoot {
 	r.Restore = m.Restore.CloneVT()
 	r.LastShardId = m.LastShardId
 	r.LastInitialShardId = m.LastInitialShardId
+	r.IdFloor = m.IdFloor
+	r.LastTenantIdBeforeFloor = m.LastTenantIdBeforeFloor
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -4405,6 +4407,20 @@ func (m *CatalogRoot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastTenantIdBeforeFloor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastTenantIdBeforeFloor))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd8
+	}
+	if m.IdFloor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IdFloor))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.ClusterVersion != nil {
 		size, err := m.ClusterVersion.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -6317,6 +6333,12 @@ func (m *CatalogRoot) SizeVT() (n int) {
 	if m.ClusterVersion != nil {
 		l = m.ClusterVersion.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IdFloor != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.IdFloor))
+	}
+	if m.LastTenantIdBeforeFloor != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastTenantIdBeforeFloor))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14029,6 +14051,44 @@ func (m *CatalogRoot) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IdFloor", wireType)
+			}
+			m.IdFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IdFloor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 91:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastTenantIdBeforeFloor", wireType)
+			}
+			m.LastTenantIdBeforeFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastTenantIdBeforeFloor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -22717,6 +22777,44 @@ func (m *CatalogRoot) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IdFloor", wireType)
+			}
+			m.IdFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IdFloor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 91:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastTenantIdBeforeFloor", wireType)
+			}
+			m.LastTenantIdBeforeFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastTenantIdBeforeFloor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

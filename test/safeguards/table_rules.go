@@ -185,6 +185,10 @@ var ruleSafeguards = []safeguard{
 		edits: []edit{replace("fence != nil && request.ChecksFenceFirst", "false")},
 	},
 	{
+		name: "id-floor", guard: test{"internal/cluster/catalog", "TestRebuiltShardLearnsOfTenantsAboveTheIDFloor"}, expected: `the first ID after a restart`,
+		edits: []edit{replace("max(t.root.IdFloor, floor)", "0")},
+	},
+	{
 		name: "N3-recent-predecessor", guard: inSimulation("TestRepeatedWriteByNameIsRefusedUntilItsIdempotencyKeyExpires"), expected: `with the predecessor in the name cache`,
 		edits: []edit{replace("tenant.GetPredecessorDeletedAt() != 0", "false")},
 	},

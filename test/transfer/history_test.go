@@ -74,17 +74,16 @@ func TestBackupRefusesBaseWithTenantThatNeverExisted(t *testing.T) {
 	rollBack()
 	require.Contains(t, f.requireFailure("", "backup", directory), "is not from this cluster's history")
 	second := f.createTenant("second", "own", "2")
-	for range first.BaseSnapshotID {
-		_, err := second.CreateSnapshot(t.Context(), time.Hour)
-		require.NoError(t, err)
-	}
+	snapshot, err := second.CreateSnapshot(t.Context(), time.Hour)
+	require.NoError(t, err)
+	require.Greater(t, uint64(snapshot.ID), uint64(first.BaseSnapshotID))
 
 	require.Contains(t, f.requireFailure("", "backup", directory), "is not from this cluster's history")
 	f.runBackup(directory, "--full")
-	require.Len(t, f.listSnapshots(), int(first.BaseSnapshotID), "the base's snapshot ID now belongs to another snapshot")
+	require.Len(t, f.listSnapshots(), 1, "the release of the undone base leaves other snapshots")
 	f.put(second, "own", "3")
 	require.NotZero(t, f.runBackup(directory).Since)
-	require.Equal(t, map[string]map[string]string{"second/1": {"own": "3"}}, restoreIntoNewCluster(t, directory))
+	require.Equal(t, map[string]map[string]string{fmt.Sprint("second/", second.Info().ID): {"own": "3"}}, restoreIntoNewCluster(t, directory))
 }
 
 func TestBackupRefusesBaseWithOtherKeys(t *testing.T) {

@@ -41,5 +41,7 @@ func TestRestoreKeepsTheGroupRuleAndAnOversizedGroup(t *testing.T) {
 			return errors.Is(err, client.ErrLimitExceeded)
 		}, waitTimeout, pollInterval)
 	}
-	require.EqualValues(t, 3, target.createTenant("next").Info().ID)
+	next := target.createTenant("next").Info().ID
+	require.Greater(t, next.Sequence(), uint64(2))
+	require.False(t, next.HasGroups())
 }

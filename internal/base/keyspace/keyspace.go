@@ -123,7 +123,7 @@ func (s Span) Overlaps(other Span) bool { return !s.Intersect(other).IsEmpty() }
 // CatalogRootKey is the key of CatalogTenant that holds the wire.CatalogRoot.
 const CatalogRootKey = "root"
 
-// GroupedIDPrefix starts the keys of CatalogTenant that record each issued ID with a GroupRule. A key continues
+// GroupedIDPrefix starts the keys of CatalogTenant that record each issued ID that has a GroupRule or is not consecutive. A key continues
 // with the ID's sequence number in 8 big-endian bytes.
 const GroupedIDPrefix = "grouped/"
 

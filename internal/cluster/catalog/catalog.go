@@ -45,6 +45,8 @@ type Config struct {
 	CoverTimestamp func(issued hlc.Timestamp)
 	// MaxClockSkew bounds the difference between the clocks of any two leaders.
 	MaxClockSkew time.Duration
+	// HasRestarted is false during the first run of the node's data directory.
+	HasRestarted bool
 	// RequestTimeout is shared by the calls of Acquire in one term. If it is nil, the timeout is fixed.
 	RequestTimeout *RequestTimeout
 }
@@ -100,6 +102,9 @@ func attemptAcquire(ctx context.Context, config Config, term uint64, plan *wire.
 	}
 	if settings := t.getSettings(); settings.Version == 0 {
 		t.putSettings(settings)
+	}
+	if config.HasRestarted {
+		t.raiseIDFloor()
 	}
 	root.Epoch++
 	root.Term, root.MonotonicNs = term, int64(c.runningClock.advance(t.clock))

@@ -41,6 +41,7 @@ type fixture struct {
 	catalog      *catalog.Catalog
 	term         uint64
 	requestCount atomic.Uint64
+	hasRestarted bool
 }
 
 func runWithFixture(t *testing.T, test func(f *fixture)) {
@@ -67,7 +68,8 @@ func newFixture(t *testing.T, shardCount int) *fixture {
 func (f *fixture) acquire(term uint64) (*catalog.Catalog, error) {
 	return catalog.Acquire(f.ctx, catalog.Config{
 		Router: f.cluster.NewRouter(), Runtime: task.System{}, Clock: f.controllerClock, Logger: slog.New(slog.DiscardHandler),
-		Retention: retention, GCInterval: tick, MaxClockSkew: catalogtest.MaxClockSkew, CoverTimestamp: func(hlc.Timestamp) {},
+		HasRestarted: f.hasRestarted,
+		Retention:    retention, GCInterval: tick, MaxClockSkew: catalogtest.MaxClockSkew, CoverTimestamp: func(hlc.Timestamp) {},
 	}, term, f.plan)
 }
 

@@ -27,7 +27,7 @@ const (
 	checkpointPrefix = "checkpoint/" // node ID: wire.Checkpoint
 	shardPrefix      = "shard/"      // ID: wire.Descriptor
 
-	groupedPrefix = keyspace.GroupedIDPrefix // sequence number of an ID that has a key group rule: wire.Tenant with only that ID
+	groupedPrefix = keyspace.GroupedIDPrefix // sequence number of an ID that has a key group rule or is not consecutive: wire.Tenant with only that ID
 )
 
 // resultKind keeps the results of different operations apart, should they share a request ID.

@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 
 	"github.com/driftproof/driftproof/internal/base/hlc"
@@ -36,8 +37,7 @@ func (c *Catalog) AddTenants(ctx context.Context, shards []*wire.RebuiltShard) e
 	if err != nil {
 		return err
 	}
-	for sequence := uint64(1); sequence <= root.GetLastTenantId(); sequence++ {
-		id := cmp.Or(grouped[makeIDKey(groupedPrefix, sequence)].GetId(), sequence)
+	for _, id := range listIssuedIDs(root, grouped) {
 		tenant, deletion := tenants[makeIDKey(tenantPrefix, id)], deletions[makeIDKey(deletionPrefix, id)]
 		span := keyspace.TenantSpan(keyspace.TenantID(id))
 		for _, shard := range shards {
@@ -53,6 +53,20 @@ func (c *Catalog) AddTenants(ctx context.Context, shards []*wire.RebuiltShard) e
 		}
 	}
 	return nil
+}
+
+// listIssuedIDs returns every tenant ID that was ever issued, in that order. records are those of recordIssuedID, by key.
+func listIssuedIDs(root *wire.CatalogRoot, records map[string]*wire.Tenant) (ids []uint64) {
+	lastConsecutive := root.GetLastConsecutiveTenantID()
+	for sequence := uint64(1); sequence <= lastConsecutive; sequence++ {
+		ids = append(ids, cmp.Or(records[makeIDKey(groupedPrefix, sequence)].GetId(), sequence))
+	}
+	for _, key := range slices.Sorted(maps.Keys(records)) {
+		if id := records[key].Id; keyspace.TenantID(id).Sequence() > lastConsecutive {
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }
 
 // EndReservations begins the deletion of each reserved tenant ID that overlaps one of shards, so that a

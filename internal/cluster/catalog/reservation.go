@@ -51,8 +51,7 @@ func (c *Catalog) ChangeReservation(ctx context.Context, origin Origin, request 
 }
 
 func (t *transaction) changeReservation(origin Origin, request *wire.TenantReservationRequest) (*wire.Tenant, error) {
-	newID := keyspace.MakeTenantID(t.root.LastTenantId+1, keyspace.TenantID(request.SourceTenantId).GroupRule())
-	reservation := &wire.DeletionRecord{TenantId: uint64(newID), RequestId: origin.Request[:]}
+	reservation := &wire.DeletionRecord{RequestId: origin.Request[:]}
 	if request.TenantId != 0 {
 		reservation, _ = getRecord[wire.DeletionRecord](t, makeIDKey(deletionPrefix, request.TenantId))
 		if reservation.GetDueRunningNs() == 0 {
@@ -60,20 +59,23 @@ func (t *transaction) changeReservation(origin Origin, request *wire.TenantReser
 				"tenant ID %d is not reserved: it has been published, or its reservation has ended", request.TenantId)
 		}
 	}
-	tenant, key := &wire.Tenant{Id: reservation.TenantId, Name: request.Name}, makeIDKey(deletionPrefix, reservation.TenantId)
 	switch {
 	case t.root.IsRestoring():
 		return nil, errRestoring
-	case tenant.Name == "":
+	case request.Name != "" && !t.isNameFree(request.Name):
+		return nil, describeExistingTenant(request.Name)
+	case request.TenantId == 0:
+		reservation.TenantId = t.issueTenantID(keyspace.TenantID(request.SourceTenantId).GroupRule())
+	}
+	tenant, key := &wire.Tenant{Id: reservation.TenantId, Name: request.Name}, makeIDKey(deletionPrefix, reservation.TenantId)
+	if tenant.Name == "" {
 		reservation.DueRunningNs = 0
 		if request.TtlMs > 0 {
 			reservation.DueRunningNs = t.root.RunningNs + request.TtlMs*int64(time.Millisecond)
 		}
 		t.put(key, reservation)
-		t.recordGroupedID(tenant.Id)
-	case !t.isNameFree(tenant.Name):
-		return nil, describeExistingTenant(tenant.Name)
-	default:
+		t.recordIssuedID(tenant.Id)
+	} else {
 		t.delete(key)
 		tenant.PredecessorDeletedAt = t.findPredecessorDeletion(tenant.Name)
 		t.putTenant(tenant)
@@ -82,7 +84,6 @@ func (t *transaction) changeReservation(origin Origin, request *wire.TenantReser
 			tenant.HasRestoredLimit = t.setLimit(&wire.TenantRate{TenantId: tenant.Id, Rate: request.RateLimit}) == nil
 		}
 	}
-	t.root.LastTenantId = max(t.root.LastTenantId, keyspace.TenantID(tenant.Id).Sequence())
 	return tenant, nil
 }
 

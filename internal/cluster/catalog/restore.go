@@ -80,6 +80,7 @@ func (t *transaction) applyRestoreStep(request *wire.RestoreRequest) error {
 	}
 	if request.Step == 0 {
 		t.root.LastTenantId = request.LastTenantId
+		t.raiseIDFloor()
 		// A controller of an earlier version would not hold the safe point.
 		if len(request.BackupId) > 0 && t.catalog.GetClusterVersion().Active >= clusterversion.Fenced {
 			next.BackupId, next.StartedAt = request.BackupId, uint64(t.readAt)

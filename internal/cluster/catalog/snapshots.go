@@ -35,7 +35,7 @@ func (c *Catalog) CreateSnapshot(ctx context.Context, origin Origin, request *wi
 		}
 		stored := &wire.SnapshotRecord{
 			Snapshot: &wire.Snapshot{
-				Id: t.root.LastSnapshotId + 1, TenantId: request.TenantId, Exact: request.Exact,
+				Id: max(t.root.LastSnapshotId+1, t.root.IdFloor), TenantId: request.TenantId, Exact: request.Exact,
 				// readAt is above lowerBound and above the safe point, however long the preparation took.
 				Timestamp: cmp.Or(request.At, uint64(t.readAt)),
 				// A majority has accepted readAt, whereas this node's clock may be far ahead (T6).
@@ -50,7 +50,7 @@ func (c *Catalog) CreateSnapshot(ctx context.Context, origin Origin, request *wi
 		if err := t.addSnapshot(stored); err != nil {
 			return err
 		}
-		t.root.LastSnapshotId++
+		t.root.LastSnapshotId = stored.Snapshot.Id
 		result = &wire.ResultRecord{Snapshot: stored.Snapshot}
 		t.putResult(resultKey, result)
 		return nil

@@ -34,8 +34,7 @@ func (c *Catalog) CreateGroupedTenant(ctx context.Context, origin Origin, name, 
 		// A refusal is stored too: a delayed attempt must not create the tenant once the name is free.
 		result = &wire.ResultRecord{}
 		if t.isNameFree(name) {
-			t.root.LastTenantId++
-			result.Tenant = &wire.Tenant{Id: uint64(keyspace.MakeTenantID(t.root.LastTenantId, rule)), Name: name}
+			result.Tenant = &wire.Tenant{Id: t.issueTenantID(rule), Name: name}
 			result.Tenant.PredecessorDeletedAt = t.findPredecessorDeletion(name)
 			t.putTenant(result.Tenant)
 		}
@@ -60,14 +59,7 @@ func (t *transaction) isNameFree(name string) bool {
 func (t *transaction) putTenant(tenant *wire.Tenant) {
 	t.put(namePrefix+tenant.Name, tenant)
 	t.put(makeIDKey(tenantPrefix, tenant.Id), &wire.Tenant{Name: tenant.Name})
-	t.recordGroupedID(tenant.Id)
-}
-
-// recordGroupedID lets a rebuild derive every ID that was ever issued from its sequence number. The record is permanent, as a fence is.
-func (t *transaction) recordGroupedID(id uint64) {
-	if tenant := keyspace.TenantID(id); tenant.HasGroups() {
-		t.put(makeIDKey(groupedPrefix, tenant.Sequence()), &wire.Tenant{Id: id})
-	}
+	t.recordIssuedID(tenant.Id)
 }
 
 // ResolveTenant returns the tenant that had name at timestamp at, or nil, and the read timestamp (N3).

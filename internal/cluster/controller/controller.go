@@ -61,6 +61,8 @@ type Config struct {
 	ProbeStandalone func(ctx context.Context) bool
 	// CheckAddress, if not nil, returns an error to refuse the reports of a process that has a node's ID at address (S10).
 	CheckAddress func(node keyspace.NodeID, address string) error
+	// HasRestarted is catalog.Config.HasRestarted.
+	HasRestarted bool
 	// Plan is nil on a node that joined after the cluster was initialized.
 	Plan   *wire.BootstrapPlan
 	Logger *slog.Logger

@@ -52,6 +52,7 @@ func startSession(ctx context.Context, config Config, term uint64, timeout *cata
 	acquired, err := catalog.Acquire(ctx, catalog.Config{
 		Router: config.Router, Runtime: config.Runtime, Clock: config.Clock, Logger: config.Logger, RequestTimeout: timeout,
 		Retention: config.Retention, GCInterval: config.GCInterval, MaxClockSkew: config.MaxClockSkew, CoverTimestamp: config.CoverTimestamp,
+		HasRestarted: config.HasRestarted,
 	}, term, config.Plan)
 	if err != nil {
 		return nil, err

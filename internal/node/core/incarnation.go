@@ -206,6 +206,7 @@ func (c *incarnation) startControl() {
 		RepairDelay:     config.RepairDelay,
 		Policy:          config.Placement,
 		CoverTimestamp:  c.clock.Cover,
+		HasRestarted:    c.node.directory.HasRestarted(),
 		CheckAddress:    c.node.member.CheckAddress,
 		ProbeStandalone: c.node.member.ProbeStandalone,
 		Plan:            c.node.directory.Identity().Plan,

@@ -24,13 +24,15 @@ const appliedRootDelay = 500 * time.Millisecond
 // groupedIDsEnd is the first key after those with keyspace.GroupedIDPrefix.
 const groupedIDsEnd = "grouped0"
 
-// issuedTenants caches the catalog's last_tenant_id, which never decreases, and its permanent records of the IDs with a key group rule.
+// issuedTenants caches the catalog's last_tenant_id, which never decreases, and its permanent records of the IDs that have a key group rule or are not consecutive.
 type issuedTenants struct {
 	config *Config
 	// lastRuleSequence <= lastSequence <= last_tenant_id, outside a lookup. A sequence number between the two passes with any rule:
 	// a cluster's restore records the rules after its writes, and a replica other than the leader may lack a record.
 	lastRuleSequence, lastSequence atomic.Uint64
-	// groupedIDs maps a sequence number to its ID, both uint64. It has every ID with a rule up to lastRuleSequence.
+	// lastConsecutiveSequence is wire.CatalogRoot.GetLastConsecutiveTenantID. It is raised before lastRuleSequence.
+	lastConsecutiveSequence atomic.Uint64
+	// groupedIDs maps a sequence number to its ID, both uint64. It has every recorded ID up to lastRuleSequence.
 	groupedIDs sync.Map
 	// lookups runs one lookup at a time, however many writes wait.
 	lookups singleflight.Group
@@ -51,7 +53,7 @@ func (t *issuedTenants) contains(tenantID uint64) bool {
 	if groupedID, hasRule := t.groupedIDs.Load(sequence); hasRule {
 		return groupedID == tenantID
 	}
-	return sequence == tenantID
+	return sequence == tenantID && sequence <= t.lastConsecutiveSequence.Load()
 }
 
 // pollMissingRules reads the rules that a restore or an outage of the catalog has left unknown, until ctx is done.
@@ -121,6 +123,7 @@ func (t *issuedTenants) readCurrentIDs(ctx context.Context) error {
 		return err
 	}
 	if !root.IsRestoring() {
+		raiseSequence(&t.lastConsecutiveSequence, root.GetLastConsecutiveTenantID())
 		err = t.readRules(ctx, root.LastTenantId)
 	}
 	raiseSequence(&t.lastSequence, root.LastTenantId)

@@ -109,3 +109,12 @@ func TestRevocationRefusesAWriteThatAwaitsItsTenantCheck(t *testing.T) {
 		require.Equal(t, wire.Code_CODE_UNAUTHENTICATED, <-codes)
 	})
 }
+
+func TestSkippedTenantIDIsNotIssued(t *testing.T) {
+	runWithRoot(t, time.Millisecond, func(t *testing.T, f *rootFixture) {
+		f.leaderSequence.Store(wire.MinIDFloor + 10)
+		require.Equal(t, wire.Code_CODE_OK, <-f.startPut(groupedTenantID), "the ID has a record")
+		require.Equal(t, wire.Code_CODE_TENANT_NOT_FOUND, <-f.startPut(7))
+		require.Equal(t, wire.Code_CODE_TENANT_NOT_FOUND, <-f.startPut(wire.MinIDFloor+5))
+	})
+}

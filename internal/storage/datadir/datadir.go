@@ -38,6 +38,8 @@ const (
 // Directory is an open, locked data directory. One task at a time may change its identity;
 // Identity and the address book may be used beside that task.
 type Directory struct {
+	// hasRestarted is set once, while the directory is opened.
+	hasRestarted bool
 	fileSystem vfs.FS
 	path       string
 	runtime    task.Runtime
@@ -114,9 +116,13 @@ func (d *Directory) recover(wallTime time.Duration) error {
 	// The clock is a lower bound, so that a start from an old copy of the disk still replaces the
 	// address that peers remember. Otherwise they could not reach it to report the rollback.
 	return d.update(func(identity *wire.Identity) {
+		d.hasRestarted = identity.StartCount != 0
 		identity.StartCount = max(identity.StartCount+1, uint64(max(wallTime.Milliseconds(), 0)))
 	})
 }
+
+// HasRestarted reports whether an earlier run has opened the directory.
+func (d *Directory) HasRestarted() bool { return d.hasRestarted }
 
 // Close releases the lock.
 func (d *Directory) Close() error { return d.lock.Close() }
