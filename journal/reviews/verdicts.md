@@ -97,7 +97,7 @@ A *marked* test is [expected to fail](../../docs/testing.md#known-issues). "Not 
 | | A gRPC connection that reads steadily is closed as stalled | [Fixed](../bugs/steady-grpc-reader-closed.md) | `TestConnectionWithABacklogStaysOpenWhileItReads` |
 | | Concurrent lists exceed `--memory` | [Fixed](../bugs/concurrent-lists-exceed-memory.md) | `TestLargeListsNeedMemoryAndTheStatusDoesNot`, `TestSnapshotListsAreLimitedAndBlockNoOtherCaller`, `TestOneListOfAStreamExceedsTheBudget` |
 | 27 | `token revoke` exits with 0 although a node has not confirmed | [Fixed](../bugs/unconfirmed-revocation-succeeds.md) | `TestEveryInterfaceNamesTheUnconfirmedNodes` |
-| | It exits with 1 just after a node's restart | [Open](../bugs/revocation-misses-a-restarted-node.md) | Not attempted. Marked: `TestRevocationWaitsForTheRedialOfARestartedNode` |
+| | It exits with 1 just after a node's restart | [Fixed](../bugs/revocation-misses-a-restarted-node.md) | `TestRevocationWaitsForTheRedialOfARestartedNode` |
 | | An isolated node accepts a revoked token | [Fixed](../bugs/isolated-node-accepts-revoked-token.md) | `TestIsolatedNodeStopsAcceptingARevokedToken` |
 | | So does an isolated group of nodes | [Bounded](../decisions/token-table-age.md) | `TestCutOffGroupRefusesTokensAtTheMaximumTableAge` |
 | | A secured cluster without a majority fires no critical alert | [Fixed](../bugs/no-critical-alert-without-a-majority.md) | `TestAlertsFire` |

@@ -18,6 +18,8 @@ const (
 	fanOut = 10
 	// maxRoundTimeout bounds each of the two rounds of confirmRevocation.
 	maxRoundTimeout = 2 * time.Second
+	// firstRedialDelay precedes the first repeat of the calls to the nodes that have not confirmed.
+	firstRedialDelay = 50 * time.Millisecond
 )
 
 // getRemainingTime requires a context with a deadline.
@@ -42,6 +44,13 @@ func (r *replicator) confirmRevocation(ctx context.Context, sequence uint64, nod
 			ids, _ := r.pushRevocation(secondRound, sequence, part[0], remaining) // A failure confirms no node.
 			return ids
 		})...)
+		// A call on a connection that has failed earlier returns at once, and only starts the next dial.
+		for delay := firstRedialDelay; ; delay *= 2 {
+			if _, remaining = partitionNodes(remaining, confirmedIDs); len(remaining) == 0 || !sleep(secondRound, delay, nil) {
+				break
+			}
+			confirmedIDs = append(confirmedIDs, r.forwardRevocation(secondRound, sequence, remaining)...)
+		}
 	}
 	_, unconfirmed := partitionNodes(nodes, confirmedIDs)
 	return unconfirmed

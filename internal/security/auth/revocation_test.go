@@ -11,7 +11,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/driftproof/driftproof/internal/testing/knownissue"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -307,6 +306,6 @@ func TestRevocationWaitsForTheRedialOfARestartedNode(t *testing.T) {
 		f := startRevocationFixture(t, 3)
 		f.nodes[2].reconnectedAt.Store(time.Now().Add(100 * time.Millisecond).UnixNano())
 		unconfirmedIDs := f.revokeToken()
-		require.Empty(knownissue.ExpectFailure(t), unconfirmedIDs)
+		require.Empty(t, unconfirmedIDs)
 	})
 }
