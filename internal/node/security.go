@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -63,10 +64,11 @@ func (p *process) configureAccess(api *server.Config, db *kvclient.DB, registry 
 	})
 	checkReady := api.CheckReady
 	api.Authenticator, api.CheckReady = p.authenticator, func() error {
-		if err := checkReady(); err != nil {
+		err := checkReady()
+		if err != nil && !p.authenticator.HasTokens() { // The node is still starting.
 			return err
 		}
-		return p.authenticator.CheckAcceptsTokens()
+		return cmp.Or(p.authenticator.CheckAcceptsTokens(), err)
 	}
 	registry.MustRegister(
 		newTimeGauge("driftproof_certificate_expiry_timestamp_seconds", "When the node certificate in use or one of its issuers expires.", p.certificates.GetExpiry),
