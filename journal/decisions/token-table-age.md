@@ -35,3 +35,4 @@ The age shares its switch with the rule for a lone node, so open streams, `/read
 An outage of the catalog beyond the limit stops all requests with tokens, including the scrapes of `/metrics`. A node certificate still works.
 
 **Test.** `TestCutOffGroupRefusesTokensAtTheMaximumTableAge`; the safeguard `tokens-in-cut-off-group` removes the rule.
+On five real nodes with a limit of 15 s, the two that were cut off served the revoked token 8 s after the cut, and answered 503 at 16 s and 24 s.
