@@ -379,13 +379,15 @@ type Request struct {
 	// A current read must make a quorum round trip. Cluster version 2 otherwise relies on its lease.
 	RequireQuorum bool `protobuf:"varint,18,opt,name=require_quorum,json=requireQuorum,proto3" json:"require_quorum,omitempty"`
 	// A current read may rely on the leader's lease instead of a quorum round trip.
-	AllowLease   bool               `protobuf:"varint,80,opt,name=allow_lease,json=allowLease,proto3" json:"allow_lease,omitempty"`
-	Steps        []*TransactionStep `protobuf:"bytes,19,rep,name=steps,proto3" json:"steps,omitempty"`
-	DeletedAt    uint64             `protobuf:"fixed64,20,opt,name=deleted_at,json=deletedAt,proto3" json:"deleted_at,omitempty"`
-	Generation   uint64             `protobuf:"varint,21,opt,name=generation,proto3" json:"generation,omitempty"`
-	AddNodeId    uint64             `protobuf:"varint,22,opt,name=add_node_id,json=addNodeId,proto3" json:"add_node_id,omitempty"`
-	RemoveNodeId uint64             `protobuf:"varint,23,opt,name=remove_node_id,json=removeNodeId,proto3" json:"remove_node_id,omitempty"`
-	OtherShardId uint64             `protobuf:"varint,24,opt,name=other_shard_id,json=otherShardId,proto3" json:"other_shard_id,omitempty"`
+	AllowLease bool               `protobuf:"varint,80,opt,name=allow_lease,json=allowLease,proto3" json:"allow_lease,omitempty"`
+	Steps      []*TransactionStep `protobuf:"bytes,19,rep,name=steps,proto3" json:"steps,omitempty"`
+	DeletedAt  uint64             `protobuf:"fixed64,20,opt,name=deleted_at,json=deletedAt,proto3" json:"deleted_at,omitempty"`
+	Generation uint64             `protobuf:"varint,21,opt,name=generation,proto3" json:"generation,omitempty"`
+	AddNodeId  uint64             `protobuf:"varint,22,opt,name=add_node_id,json=addNodeId,proto3" json:"add_node_id,omitempty"`
+	// The transfer of a leadership only balances load, so it is refused if it would wait for a slow disk.
+	IsOptional   bool   `protobuf:"varint,91,opt,name=is_optional,json=isOptional,proto3" json:"is_optional,omitempty"`
+	RemoveNodeId uint64 `protobuf:"varint,23,opt,name=remove_node_id,json=removeNodeId,proto3" json:"remove_node_id,omitempty"`
+	OtherShardId uint64 `protobuf:"varint,24,opt,name=other_shard_id,json=otherShardId,proto3" json:"other_shard_id,omitempty"`
 	// With at: a follower that has applied a stamp at or above at answers instead of redirecting (T10).
 	// A leader commits such a stamp if needed, so that followers can answer the next request.
 	AllowFollower bool `protobuf:"varint,25,opt,name=allow_follower,json=allowFollower,proto3" json:"allow_follower,omitempty"`
@@ -613,6 +615,13 @@ func (x *Request) GetAddNodeId() uint64 {
 		return x.AddNodeId
 	}
 	return 0
+}
+
+func (x *Request) GetIsOptional() bool {
+	if x != nil {
+		return x.IsOptional
+	}
+	return false
 }
 
 func (x *Request) GetRemoveNodeId() uint64 {
@@ -1561,7 +1570,7 @@ var File_internal_wire_request_proto protoreflect.FileDescriptor
 
 const file_internal_wire_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/request.proto\x12\x16driftproof.internal.v1\x1a\x19internal/wire/shard.proto\x1a\x1binternal/wire/version.proto\"\xf1\v\n" +
+	"\x1binternal/wire/request.proto\x12\x16driftproof.internal.v1\x1a\x19internal/wire/shard.proto\x1a\x1binternal/wire/version.proto\"\x92\f\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12?\n" +
 	"\toperation\x18\x02 \x01(\x0e2!.driftproof.internal.v1.OperationR\toperation\x12\x19\n" +
@@ -1592,7 +1601,9 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x15 \x01(\x04R\n" +
 	"generation\x12\x1e\n" +
-	"\vadd_node_id\x18\x16 \x01(\x04R\taddNodeId\x12$\n" +
+	"\vadd_node_id\x18\x16 \x01(\x04R\taddNodeId\x12\x1f\n" +
+	"\vis_optional\x18[ \x01(\bR\n" +
+	"isOptional\x12$\n" +
 	"\x0eremove_node_id\x18\x17 \x01(\x04R\fremoveNodeId\x12$\n" +
 	"\x0eother_shard_id\x18\x18 \x01(\x04R\fotherShardId\x12%\n" +
 	"\x0eallow_follower\x18\x19 \x01(\bR\rallowFollower\x12%\n" +

@@ -44,6 +44,7 @@ func (m *Request) CloneVT() *Request {
 	r.DeletedAt = m.DeletedAt
 	r.Generation = m.Generation
 	r.AddNodeId = m.AddNodeId
+	r.IsOptional = m.IsOptional
 	r.RemoveNodeId = m.RemoveNodeId
 	r.OtherShardId = m.OtherShardId
 	r.AllowFollower = m.AllowFollower
@@ -477,6 +478,18 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0x92
 		}
+	}
+	if m.IsOptional {
+		i--
+		if m.IsOptional {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.AllowLease {
 		i--
@@ -1656,6 +1669,9 @@ func (m *Request) SizeVT() (n int) {
 	if m.AllowLease {
 		n += 3
 	}
+	if m.IsOptional {
+		n += 3
+	}
 	if len(m.CheckedKeys) > 0 {
 		for _, e := range m.CheckedKeys {
 			l = e.SizeVT()
@@ -2717,6 +2733,26 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AllowLease = bool(v != 0)
+		case 91:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOptional", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsOptional = bool(v != 0)
 		case 130:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CheckedKeys", wireType)
@@ -5480,6 +5516,26 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AllowLease = bool(v != 0)
+		case 91:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOptional", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsOptional = bool(v != 0)
 		case 130:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CheckedKeys", wireType)

@@ -29,12 +29,13 @@ type Heartbeat struct {
 	Wall      int64                  `protobuf:"varint,1,opt,name=wall,proto3" json:"wall,omitempty"`
 	Monotonic int64                  `protobuf:"varint,2,opt,name=monotonic,proto3" json:"monotonic,omitempty"`
 	// From the newest heartbeat that the sender admitted from the receiver, and how long ago it arrived.
-	EchoBootId     uint64 `protobuf:"fixed64,3,opt,name=echo_boot_id,json=echoBootId,proto3" json:"echo_boot_id,omitempty"`
-	EchoMonotonic  int64  `protobuf:"varint,4,opt,name=echo_monotonic,json=echoMonotonic,proto3" json:"echo_monotonic,omitempty"`
-	EchoAge        int64  `protobuf:"varint,5,opt,name=echo_age,json=echoAge,proto3" json:"echo_age,omitempty"`
-	DiskSlow       bool   `protobuf:"varint,6,opt,name=disk_slow,json=diskSlow,proto3" json:"disk_slow,omitempty"`
-	DiskFull       bool   `protobuf:"varint,7,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
-	ClockUnhealthy bool   `protobuf:"varint,8,opt,name=clock_unhealthy,json=clockUnhealthy,proto3" json:"clock_unhealthy,omitempty"`
+	EchoBootId    uint64 `protobuf:"fixed64,3,opt,name=echo_boot_id,json=echoBootId,proto3" json:"echo_boot_id,omitempty"`
+	EchoMonotonic int64  `protobuf:"varint,4,opt,name=echo_monotonic,json=echoMonotonic,proto3" json:"echo_monotonic,omitempty"`
+	EchoAge       int64  `protobuf:"varint,5,opt,name=echo_age,json=echoAge,proto3" json:"echo_age,omitempty"`
+	// A node of cluster version 3 sends and reads only this, instead of sync_latency.
+	DiskSlow       bool `protobuf:"varint,6,opt,name=disk_slow,json=diskSlow,proto3" json:"disk_slow,omitempty"`
+	DiskFull       bool `protobuf:"varint,7,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
+	ClockUnhealthy bool `protobuf:"varint,8,opt,name=clock_unhealthy,json=clockUnhealthy,proto3" json:"clock_unhealthy,omitempty"`
 	// Sent in answer to a heartbeat instead of on the timer.
 	IsReply bool `protobuf:"varint,9,opt,name=is_reply,json=isReply,proto3" json:"is_reply,omitempty"`
 	// The ceiling that the sender asks for, or 0.
@@ -65,8 +66,10 @@ type Heartbeat struct {
 	IsDegraded bool `protobuf:"varint,25,opt,name=is_degraded,json=isDegraded,proto3" json:"is_degraded,omitempty"`
 	// The ceiling that the sender would ask for under the longest lease, or 0.
 	ReservedCeiling uint64 `protobuf:"fixed64,26,opt,name=reserved_ceiling,json=reservedCeiling,proto3" json:"reserved_ceiling,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The longest recent sync of the sender's log, or the one in progress.
+	SyncLatency   int64 `protobuf:"varint,30,opt,name=sync_latency,json=syncLatency,proto3" json:"sync_latency,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -270,6 +273,13 @@ func (x *Heartbeat) GetIsDegraded() bool {
 func (x *Heartbeat) GetReservedCeiling() uint64 {
 	if x != nil {
 		return x.ReservedCeiling
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetSyncLatency() int64 {
+	if x != nil {
+		return x.SyncLatency
 	}
 	return 0
 }
@@ -710,7 +720,7 @@ var File_internal_wire_store_proto protoreflect.FileDescriptor
 
 const file_internal_wire_store_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/wire/store.proto\x12\x16driftproof.internal.v1\x1a\x1binternal/wire/restart.proto\x1a\x19internal/wire/shard.proto\"\xc6\x06\n" +
+	"\x19internal/wire/store.proto\x12\x16driftproof.internal.v1\x1a\x1binternal/wire/restart.proto\x1a\x19internal/wire/shard.proto\"\xe9\x06\n" +
 	"\tHeartbeat\x12\x12\n" +
 	"\x04wall\x18\x01 \x01(\x03R\x04wall\x12\x1c\n" +
 	"\tmonotonic\x18\x02 \x01(\x03R\tmonotonic\x12 \n" +
@@ -743,7 +753,8 @@ const file_internal_wire_store_proto_rawDesc = "" +
 	"\x05delay\x18\x18 \x01(\x03R\x05delay\x12\x1f\n" +
 	"\vis_degraded\x18\x19 \x01(\bR\n" +
 	"isDegraded\x12)\n" +
-	"\x10reserved_ceiling\x18\x1a \x01(\x06R\x0freservedCeilingJ\x04\b\x12\x10\x13\"\xcb\x03\n" +
+	"\x10reserved_ceiling\x18\x1a \x01(\x06R\x0freservedCeiling\x12!\n" +
+	"\fsync_latency\x18\x1e \x01(\x03R\vsyncLatencyJ\x04\b\x12\x10\x13\"\xcb\x03\n" +
 	"\fClockMessage\x12'\n" +
 	"\x0fquery_monotonic\x18\x01 \x01(\x03R\x0equeryMonotonic\x12\x18\n" +
 	"\aminimum\x18\x02 \x01(\x03R\aminimum\x12C\n" +

@@ -48,6 +48,7 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.Delay = m.Delay
 	r.IsDegraded = m.IsDegraded
 	r.ReservedCeiling = m.ReservedCeiling
+	r.SyncLatency = m.SyncLatency
 	if rhs := m.Runs; rhs != nil {
 		tmpContainer := make([]*Run, len(rhs))
 		for k, v := range rhs {
@@ -237,6 +238,13 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SyncLatency != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SyncLatency))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.ReservedCeiling != 0 {
 		i -= 8
@@ -918,6 +926,9 @@ func (m *Heartbeat) SizeVT() (n int) {
 	if m.ReservedCeiling != 0 {
 		n += 10
 	}
+	if m.SyncLatency != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SyncLatency))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1575,6 +1586,25 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ReservedCeiling = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SyncLatency", wireType)
+			}
+			m.SyncLatency = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SyncLatency |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3027,6 +3057,25 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ReservedCeiling = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SyncLatency", wireType)
+			}
+			m.SyncLatency = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SyncLatency |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

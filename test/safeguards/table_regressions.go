@@ -58,7 +58,7 @@ var regressionSafeguards = []safeguard{
 	},
 	{
 		name: "fix-recovered-disk", guard: inSimulation("TestStaggeredStallOfAllDisksCostsNoElection"), expected: `the staggered stall caused elections`,
-		edits: []edit{replace(" || now.Monotonic < time.Duration(s.slowUntil.Load())", "")},
+		edits: []edit{replace("now.Monotonic >= s.peakUntil", "true")},
 	},
 	{
 		name: "fix-own-pause", guard: inSimulation("TestPauseOfAllNodesCostsNoElection"), expected: `the pause caused elections`,
@@ -66,7 +66,7 @@ var regressionSafeguards = []safeguard{
 	},
 	{
 		name: "fix-slow-sync-election", guard: inSimulation("TestElectionsAllowForSlowSyncs"), expected: `slow syncs caused too many elections`,
-		edits: []edit{replace(" + 4*conditions.SyncLatency", "")},
+		edits: []edit{replace("max(m.host.Conditions().SyncLatency, m.getMajoritySyncLatency())", "time.Duration(0)")},
 	},
 	{
 		name: "fix-handoff-election", guard: inSimulation("TestHandoffCostsOneElection"), expected: `a handoff did not cost exactly one election`,

@@ -54,7 +54,7 @@ func (s *session) executeAction(ctx context.Context, planned placement.Action) (
 	}
 	response := s.config.Router.Do(ctx, &wire.Request{
 		Operation: planned.Operation, TenantId: uint64(key.Tenant()), Key: key.UserKey(), Generation: planned.Descriptor.Generation,
-		AddNodeId: uint64(planned.Add), RemoveNodeId: uint64(planned.Remove), OtherShardId: uint64(planned.Other),
+		AddNodeId: uint64(planned.Add), RemoveNodeId: uint64(planned.Remove), OtherShardId: uint64(planned.Other), IsOptional: planned.IsOptional,
 	})
 	s.config.Logger.Log(ctx, level, "sent a placement action", "operation", planned.Operation.String(), "shard_id", planned.Descriptor.ShardId,
 		"add_node_id", planned.Add, "remove_node_id", planned.Remove, "other_shard_id", planned.Other,

@@ -41,12 +41,14 @@ func (p *planner) drainLeader(shard *ShardView) {
 }
 
 func (p *planner) transferLeader(shard *ShardView, target *nodeLoad) {
-	p.getNode(shard.Leader).transferCount++
+	source := p.getNode(shard.Leader)
+	isOptional := source.Mode == wire.NodeMode_NODE_MODE_ACTIVE && len(shard.Destination) == 0
+	source.transferCount++
 	target.transferCount++
 	p.addLeaderLoad(shard, -1)
 	shard.Leader = target.ID
 	p.addLeaderLoad(shard, 1)
-	p.emit(shard, Action{Operation: wire.Operation_OPERATION_TRANSFER_LEADER, Add: target.ID, Destination: shard.Destination})
+	p.emit(shard, Action{Operation: wire.Operation_OPERATION_TRANSFER_LEADER, Add: target.ID, Destination: shard.Destination, IsOptional: isOptional})
 }
 
 // balanceLeaders evens out the leader load of busy nodes, and the leader counts of a cluster with low load.

@@ -125,6 +125,8 @@ type Action struct {
 	// StartsCooldown is set for the first step of a move, unless that fills a node.
 	StartsCooldown bool
 	SplitKey       keyspace.Key
+	// IsOptional is set for a transfer that only balances load.
+	IsOptional bool
 	// IsRequested is set for a split that a client asked for.
 	IsRequested bool
 	// Other is the right shard of a merge. For a split, the executor allocates it.

@@ -38,7 +38,7 @@ func (m *Member) FindBacklog(response *raftpb.Message) (index uint64, isFound bo
 // HasQuorumWithSpace reports whether the voters other than excluded, which may be 0, have a majority that can sync and is not full (S12).
 func (p *peers) HasQuorumWithSpace(excluded keyspace.ReplicaID) bool {
 	return p.state.Shard.HasQuorum(func(member *wire.Replica) bool {
-		return member.ID() != excluded && p.CanSync(member) && !p.IsDiskFull(member)
+		return member.ID() != excluded && p.IsAlive(member) && !p.isSlow(p.getSyncLatency(member)) && !p.IsDiskFull(member)
 	})
 }
 

@@ -37,10 +37,11 @@ type election struct {
 	leaderBoot      lease.BootID
 	leaderTerm      uint64
 	leaderContactAt time.Duration
-	// campaignAt is 0 while no campaign is scheduled.
-	campaignAt    time.Duration
-	attemptCount  int
-	nextInquiryAt time.Duration
+	// campaignAt is 0 while no campaign is scheduled. The campaign waits for awaitedSyncCount syncs beyond it.
+	campaignAt       time.Duration
+	awaitedSyncCount int
+	attemptCount     int
+	nextInquiryAt    time.Duration
 	// deferredVote is a request that arrived while mayVote was false. That often changes a moment later.
 	deferredVote      *raftpb.Message
 	deferredVoteUntil time.Duration
@@ -56,8 +57,9 @@ func (e *election) mayVote(last *wire.EntryID) bool {
 }
 
 func (e *election) mayCampaign() bool {
-	m := e.member
-	return m.host.Conditions().isEligibleToLead() && m.state.Shard.FindByID(m.id).IsVoter() && e.mayVote(GetLastEntry(m.log))
+	m, conditions := e.member, e.member.host.Conditions()
+	return conditions.IsClockHealthy() && !conditions.IsDraining && !m.isDiskStalled() &&
+		m.state.Shard.FindByID(m.id).IsVoter() && e.mayVote(GetLastEntry(m.log))
 }
 
 func getCandidateEntry(request *raftpb.Message) *wire.EntryID {
@@ -137,7 +139,15 @@ func (e *election) getCampaignDelay() time.Duration {
 // postponeCampaign leaves another candidate the time for its own syncs and for those of its voters.
 func (e *election) postponeCampaign() {
 	conditions := e.member.host.Conditions()
-	e.campaignAt = max(e.campaignAt, conditions.Now.Monotonic+2*campaignTimeout+2*conditions.Peers.RoundTrip+4*conditions.SyncLatency)
+	e.campaignAt = max(e.campaignAt, conditions.Now.Monotonic+2*campaignTimeout+2*conditions.Peers.RoundTrip)
+	e.awaitedSyncCount = max(e.awaitedSyncCount, syncsPerExchange)
+}
+
+func (e *election) isCampaignDue() bool {
+	m := e.member
+	// safeguard: fix-slow-sync-election
+	syncLatency := max(m.host.Conditions().SyncLatency, m.getMajoritySyncLatency())
+	return m.now() >= e.campaignAt+time.Duration(e.awaitedSyncCount)*syncLatency
 }
 
 func (e *election) recordLeader(node keyspace.NodeID, term uint64) {
@@ -169,18 +179,16 @@ func (e *election) tick() {
 		return
 	}
 	if e.campaignAt == 0 {
-		e.campaignAt = m.now() + e.getCampaignDelay()
+		e.campaignAt, e.awaitedSyncCount = m.now()+e.getCampaignDelay(), 0
 	}
 	// A campaign whose term is still being synced has not asked anyone yet.
-	if m.now() < e.campaignAt || len(m.unsynced) > 0 {
+	if !e.isCampaignDue() || len(m.unsynced) > 0 {
 		return
 	}
 	if !m.state.Shard.HasQuorum(m.IsAlive) {
 		m.queryExcludedVoters()
 	}
-	// The candidate and its voter each wait for the sync in progress, and for their own.
-	// safeguard: fix-slow-sync-election
-	backoff := campaignTimeout<<min(e.attemptCount, maxBackoffShift) + 4*conditions.SyncLatency
+	backoff := campaignTimeout << min(e.attemptCount, maxBackoffShift)
 	switch {
 	case m.binding.isBound():
 		m.binding.sendInquiry()
@@ -197,6 +205,7 @@ func (e *election) tick() {
 	// The random part must exceed the time of a message, or two candidates split their votes repeatedly.
 	networkDelay := 3 * conditions.Peers.RoundTrip
 	e.campaignAt = m.now() + backoff + m.host.RandomDuration(max(backoff, networkDelay)) + networkDelay
+	e.awaitedSyncCount = syncsPerExchange + int(m.host.RandomDuration(syncsPerExchange))
 	e.attemptCount++
 }
 

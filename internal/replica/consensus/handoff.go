@@ -9,7 +9,7 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// handoffTimeout bounds a handoff. Raft would resume leading after a failed transfer; this leader must not (T5).
+// handoffTimeout bounds a handoff, apart from its round trips and syncs. Raft would resume leading after a failed transfer; this leader must not (T5).
 const handoffTimeout = time.Second
 
 type handoff struct {
@@ -26,7 +26,7 @@ func (l *Leader) isEligibleSuccessor(member *wire.Replica, progress tracker.Prog
 		return false
 	}
 	peer := l.member.getPeer(member.Node())
-	return peer.IsAlive() && !peer.DiskSlow && !peer.ClockUnhealthy && !peer.IsDraining
+	return peer.IsAlive() && !l.member.isSlow(peer.SyncLatency) && !peer.ClockUnhealthy && !peer.IsDraining
 }
 
 // chooseSuccessor returns the eligible voter with the longest log whose node is degraded or full, or is neither, or nil.
@@ -36,6 +36,9 @@ func (l *Leader) chooseSuccessor(isDegraded bool) *wire.Replica {
 	l.visitProgress(func(member *wire.Replica, progress tracker.Progress) {
 		// Logs that are nearly complete count as equal, and are decided at random, which spreads a node's leaderships.
 		match := min(progress.Match+maxPromotionLag, l.member.state.AppliedIndex)
+		if member.Node() == l.predecessor { // Its reason for giving up the shard may still hold.
+			match--
+		}
 		isBetter := match > bestMatch || (match == bestMatch && l.member.host.RandomDuration(2) == 0)
 		if peer := l.member.getPeer(member.Node()); l.isEligibleSuccessor(member, progress) && (peer.IsDegraded || peer.DiskFull) == isDegraded && isBetter {
 			best, bestMatch = member, match
@@ -60,14 +63,16 @@ func (l *Leader) HandOverIfPossible(reason string) bool {
 }
 
 // shedLeadership begins a handoff for a degraded node, if the shard is in its Conditions.HandoverShare and the successor has spare capacity.
+// That is optional, so it waits for no slow disk. It spares a merge, whose outcome only this leader may know.
 func (l *Leader) shedLeadership() bool {
 	// Multiples of the golden ratio spread any run of IDs evenly.
 	_, position := math.Modf(float64(l.member.state.Shard.ShardId) * math.Phi)
-	if position >= l.member.host.Conditions().HandoverShare {
+	if position >= l.member.host.Conditions().HandoverShare || l.member.state.Merge != nil {
 		return false
 	}
 	successor := l.chooseSuccessor(false)
-	return successor != nil && !l.member.getPeer(successor.Node()).IsOverloaded && l.tryHandoff(successor, "its node is slower than its peers")
+	return successor != nil && !l.member.getPeer(successor.Node()).IsOverloaded && l.member.HasFastDisk(successor) &&
+		l.tryHandoff(successor, "its node is slower than its peers")
 }
 
 func (l *Leader) tryHandoff(successor *wire.Replica, reason string) bool {
@@ -97,7 +102,7 @@ func (l *Leader) beginHandoff(target *wire.Replica, reason string) {
 // isTransferDue holds once the proposed writes are answered. A stalled disk would never answer them.
 func (l *Leader) isTransferDue() bool {
 	m := l.member
-	return l.Phase == PhaseHandoff && !l.handoff.isTransferring && (!m.machine.HasProposals() || m.host.Conditions().IsDiskStalled)
+	return l.Phase == PhaseHandoff && !l.handoff.isTransferring && (!m.machine.HasProposals() || m.isDiskStalled())
 }
 
 func (l *Leader) continueHandoff() {

@@ -52,8 +52,9 @@ type Conditions struct {
 	Peers *lease.Snapshot
 	// SyncedSequence is the newest write of the Raft log that may be acknowledged.
 	SyncedSequence raftlog.Sequence
-	// SyncLatency is the duration of the log's last sync, up to a limit.
-	SyncLatency   time.Duration
+	// SyncLatency is the duration of the log's longest recent sync, or of the one in progress.
+	SyncLatency time.Duration
+	// IsDiskStalled is set while one sync takes so long that a handoff would cost less.
 	IsDiskStalled bool
 	IsDiskFull    bool
 	// IsDraining asks leaders to hand over, because the node is about to stop.
@@ -70,10 +71,6 @@ type Conditions struct {
 
 // IsClockHealthy reports whether the cluster accepts the node's clock (T6).
 func (c *Conditions) IsClockHealthy() bool { return !c.Now.IsUnverified }
-
-func (c *Conditions) isEligibleToLead() bool {
-	return c.IsClockHealthy() && !c.IsDiskStalled && !c.IsDraining
-}
 
 // Checkpoint says that the disk holds everything that the node did for Spans, apart from its exchanges with Peers (R4).
 type Checkpoint struct {

@@ -41,10 +41,12 @@ type Leader struct {
 	// quorumLostAt is 0 while hasQuorum holds.
 	quorumLostAt time.Duration
 	handoff      handoff
+	// predecessor is the node of the last leader that this member followed, or 0.
+	predecessor keyspace.NodeID
 }
 
 func beginLeadership(m *Member) {
-	m.leader, m.election = &Leader{Term: m.term, member: m, quorumLostAt: m.now()}, election{member: m}
+	m.leader, m.election = &Leader{Term: m.term, member: m, quorumLostAt: m.now(), predecessor: m.election.leaderNode}, election{member: m}
 	m.machine.BeginLeadership(m.leader)
 	m.leader.syncFollowers()
 	m.logger.Debug("became leader", "term", m.term)
@@ -57,7 +59,7 @@ func (l *Leader) end() {
 	m.retainIndex.Store(math.MaxUint64)
 	m.logger.Debug("stopped leading", "term", l.Term)
 	if !m.election.isLeaderAlive() {
-		m.election.campaignAt = m.now() + successorTimeout + m.host.RandomDuration(campaignTimeout)
+		m.election.campaignAt, m.election.awaitedSyncCount = m.now()+successorTimeout+m.host.RandomDuration(campaignTimeout), syncsPerExchange
 	}
 	var successor keyspace.NodeID
 	if l.handoff.isTransferring {
@@ -133,14 +135,14 @@ func (l *Leader) Tick() bool {
 	}
 	switch {
 	case l.Phase == PhaseHandoff:
-		if now >= l.handoff.deadline {
+		if now >= l.handoff.deadline+syncsPerExchange*l.member.getMajoritySyncLatency() {
 			l.stepDown()
 		}
 	case !conditions.IsClockHealthy():
 		l.checkClock()
 	case l.quorumLostAt != 0 && now-l.quorumLostAt > quorumTimeout+3*conditions.Peers.RoundTrip:
 		l.handOverOrStepDown("it has no majority of live voters whose clocks agree with its own")
-	case conditions.IsDiskStalled:
+	case l.member.isDiskStalled():
 		// Without a successor the followers still commit, so merges, repairs and cleanup must continue.
 		return !l.HandOverIfPossible("its disk is stalled")
 	case conditions.IsDraining:
@@ -160,9 +162,9 @@ func (l *Leader) checkClock() {
 }
 
 func (l *Leader) isIdle() bool {
-	m := l.member
-	return l.Phase == PhaseServing && m.host.Conditions().isEligibleToLead() &&
-		!m.host.Conditions().IsDegraded && l.quorumLostAt == 0 && l.isSettled() && m.state.Shard.IsStable()
+	m, conditions := l.member, l.member.host.Conditions()
+	return l.Phase == PhaseServing && conditions.IsClockHealthy() && !conditions.IsDiskStalled && !conditions.IsDraining &&
+		!conditions.IsDegraded && l.quorumLostAt == 0 && l.isSettled() && m.state.Shard.IsStable()
 }
 
 // release frees the followers, and passes on HighWater in place of the ceiling, so that the successor's timestamps do not jump.

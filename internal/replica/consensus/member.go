@@ -213,7 +213,7 @@ func (m *Member) admitRaftMessage(from keyspace.NodeID, message *raftpb.Message)
 			m.catchUpIndex = message.GetCommit()
 		}
 		// Entries for a stalled disk would only accumulate in memory.
-		return len(message.Entries) == 0 || !m.host.Conditions().IsDiskStalled
+		return len(message.Entries) == 0 || !m.isDiskStalled()
 		// safeguard: B3-no-vote-while-bound
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		m.sendCommitted(keyspace.ReplicaID(message.GetFrom()), message.GetIndex())

@@ -42,15 +42,6 @@ func (p *peers) IsAlive(member *wire.Replica) bool {
 	return member.ID() == p.id || p.getPeer(member.Node()).IsAlive()
 }
 
-// CanSync reports whether member is alive, and its disk is not known to stall.
-func (p *peers) CanSync(member *wire.Replica) bool {
-	if member.ID() == p.id {
-		return !p.host.Conditions().IsDiskStalled
-	}
-	peer := p.getPeer(member.Node())
-	return peer.IsAlive() && !peer.DiskSlow
-}
-
 // CanGrant reports whether member is alive, and the cluster accepts its clock.
 func (p *peers) CanGrant(member *wire.Replica) bool {
 	if member.ID() == p.id {

@@ -58,7 +58,7 @@ func (s answerSet) computeBound(host Host, own receivedAnswer) (bound *wire.Reco
 	conditions := host.Conditions()
 	for _, member := range required {
 		// A node whose disk hangs cannot record the requester's run, and so does not answer.
-		if peer := conditions.Peers.GetPeer(member.Node()); !peer.IsAlive() || (peer.DiskSlow && s.find(member.ID()) == nil) {
+		if peer := conditions.Peers.GetPeer(member.Node()); !peer.IsAlive() || (peer.SyncLatency > lease.MaxFastSyncLatency && s.find(member.ID()) == nil) {
 			awaited = append(awaited, member.Node())
 		}
 	}

@@ -162,6 +162,10 @@ func (t *Table) ReceiveHeartbeat(node keyspace.NodeID, boot BootID, heartbeat *w
 	}
 	peer.hasHeartbeat, peer.HeartbeatAt, peer.heartbeatSentAt = true, now.Monotonic, sentAt
 	peer.DiskSlow, peer.DiskFull, peer.ClockUnhealthy = heartbeat.DiskSlow, heartbeat.DiskFull, heartbeat.ClockUnhealthy
+	peer.SyncLatency = time.Duration(heartbeat.SyncLatency)
+	if heartbeat.DiskSlow {
+		peer.SyncLatency = max(peer.SyncLatency, MaxFastSyncLatency+1)
+	}
 	peer.IsDraining, peer.IsCatchingUp, peer.IsOverloaded = heartbeat.IsDraining, heartbeat.IsCatchingUp, heartbeat.IsOverloaded
 	peer.IsDegraded, peer.receiveGaps.isBusy = heartbeat.IsDegraded, heartbeat.IsBusy
 	peer.delays.reported = health.PeerSample{

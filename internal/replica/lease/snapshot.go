@@ -34,7 +34,8 @@ type Peer struct {
 	// PreviousEpoch is that of the run before Boot, until its leases expire. That run may continue on a copy of the disk.
 	PreviousEpoch Epoch
 	Grant         Grant
-	// These flags are the peer's own reports.
+	// SyncLatency and these flags are the peer's own reports.
+	SyncLatency                                                                            time.Duration
 	DiskSlow, DiskFull, ClockUnhealthy, IsDraining, IsCatchingUp, IsOverloaded, IsDegraded bool
 	// HeartbeatAt is when the newest heartbeat of Boot arrived, if hasHeartbeat.
 	HeartbeatAt time.Duration

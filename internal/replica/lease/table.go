@@ -28,6 +28,8 @@ const (
 	HeartbeatInterval = 100 * time.Millisecond
 	// Period is the longest lease, and so the time after a start in which a node must not vote.
 	Period = 400 * time.Millisecond
+	// MaxFastSyncLatency is the sync latency up to which no disk counts as slow, however fast the others are.
+	MaxFastSyncLatency = 300 * time.Millisecond
 	// heldPercent is the part of a lease that its holder relies on. It tolerates monotonic clocks whose rates differ by 5%.
 	heldPercent = 95
 )
@@ -80,9 +82,9 @@ type Table struct {
 	// peers is in node order.
 	peers     []*peerState
 	lastEpoch Epoch
-	// maxGranted is durable, and rises to cover endedFloor and nextMaxGranted at the next sync.
-	endedFloor, maxGranted, nextMaxGranted hlc.Timestamp
-	version                                uint64
+	// maxGranted is durable, and rises to cover endedFloor, nextMaxGranted and projectedMaxGranted at the next sync.
+	endedFloor, maxGranted, nextMaxGranted, projectedMaxGranted hlc.Timestamp
+	version                                                     uint64
 	// allowList is replaced, never modified.
 	allowList *wire.AllowList
 }
@@ -175,12 +177,22 @@ func (t *Table) RaiseFloor(floor hlc.Timestamp) {
 	}
 }
 
+// AllowForSyncLatency makes the next record cover the requests that arrive until its successor is durable.
+// No grant rises by that, only the floor after a restart, which stays within ComputeMaxCeilingLead of every verified clock.
+func (t *Table) AllowForSyncLatency(syncLatency time.Duration, now hlc.Reading) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if !now.IsUnverified {
+		t.projectedMaxGranted = min(t.nextMaxGranted.Add(2*syncLatency), now.Timestamp().Add(maxRoundTrip))
+	}
+}
+
 // MakeRecord returns the state to persist. The caller passes it to MarkDurable after the sync.
 func (t *Table) MakeRecord() *wire.PeerRecord {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	record := &wire.PeerRecord{
-		Runs: t.runs, AllowList: t.allowList, MaxGranted: uint64(max(t.maxGranted, t.endedFloor, t.nextMaxGranted.Add(grantSlack))),
+		Runs: t.runs, AllowList: t.allowList, MaxGranted: uint64(max(t.maxGranted, t.endedFloor, t.nextMaxGranted.Add(grantSlack), t.projectedMaxGranted)),
 	}
 	for _, peer := range t.peers {
 		record.Witnesses = append(record.Witnesses, peer.makeWitness())

@@ -35,12 +35,12 @@ func (r *reshaper) keepsQuorum(next *wire.Descriptor) bool {
 	history.knowsLearner = true
 	r.observeDisks()
 	acceptsSlowDisk := next.FindByRole(wire.Role_ROLE_OUTGOING) == nil || (history.slowSince != 0 && now-history.slowSince >= transientFaultTimeout)
-	return now >= history.clockRefusedUntil && (acceptsSlowDisk || r.hasGrantingMajority(next, r.member.CanSync))
+	return now >= history.clockRefusedUntil && (acceptsSlowDisk || r.hasGrantingMajority(next, r.member.HasFastDisk))
 }
 
 func (r *reshaper) observeDisks() {
 	history := &r.quorumHistory
-	if history.slowSince = cmp.Or(history.slowSince, r.now()); r.hasGrantingMajority(r.state.Shard, r.member.CanSync) {
+	if history.slowSince = cmp.Or(history.slowSince, r.now()); r.hasGrantingMajority(r.state.Shard, r.member.HasFastDisk) {
 		history.slowSince = 0
 	}
 }

@@ -43,7 +43,9 @@ func (r *Replica) submitToLeader(call *Call) {
 }
 
 func (r *Replica) transferOnRequest(call *Call) {
-	if node := keyspace.NodeID(call.Request.AddNodeId); node == r.config.Node || r.leader.HandOverTo(r.state.Shard.FindByNode(node)) {
+	node := keyspace.NodeID(call.Request.AddNodeId)
+	target := r.state.Shard.FindByNode(node)
+	if node == r.config.Node || ((!call.Request.IsOptional || r.Member.HasFastDisk(target)) && r.leader.HandOverTo(target)) {
 		call.Finish(&wire.Response{Route: r.makeRoute()})
 	} else {
 		call.Finish(wire.Refusef(wire.Code_CODE_CONDITION_FAILED,

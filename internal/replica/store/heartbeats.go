@@ -110,7 +110,8 @@ func (h *heartbeats) makeHeartbeat(to keyspace.NodeID, kind heartbeatKind) *wire
 	heartbeat.IsReply, heartbeat.WantsReply = kind == heartbeatReply, kind == heartbeatRequest
 	heartbeat.IsDraining = s.isDraining.Load()
 	heartbeat.IsCatchingUp, heartbeat.IsOverloaded = !s.hasCaughtUp.Load(), s.admission.wasOverloaded(now.Monotonic)
-	heartbeat.DiskSlow, heartbeat.DiskFull = s.syncer.isDiskSlow(now), s.config.Space.IsFull()
+	syncLatency := s.syncer.getLatency(now)
+	heartbeat.SyncLatency, heartbeat.DiskSlow, heartbeat.DiskFull = int64(syncLatency), syncLatency > lease.MaxFastSyncLatency, s.config.Space.IsFull()
 	status := s.health.getStatus()
 	heartbeat.Delay, heartbeat.IsDegraded = int64(status.Delay), status.IsDegraded()
 	if len(heartbeat.Runs) > 0 && s.config.ExitToken != nil {

@@ -15,7 +15,7 @@ import (
 
 // This file implements shard.Host on worker.
 
-// diskStallTimeout is how long one sync may take before leaders hand over.
+// diskStallTimeout is how long one sync may take before leaders hand over, if their followers are much faster.
 const diskStallTimeout = time.Second
 
 func (s *Store) readConditions() consensus.Conditions {
@@ -26,7 +26,7 @@ func (s *Store) readConditions() consensus.Conditions {
 		WaitsForLeases: now.Monotonic-s.startedAt < lease.Period,
 		Now:            now,
 		SyncedSequence: s.syncer.getAcknowledgedSequence(),
-		SyncLatency:    time.Duration(s.syncer.lastLatency.Load()),
+		SyncLatency:    s.syncer.getLatency(now),
 		IsDiskStalled:  s.syncer.getSyncAge(now) > diskStallTimeout,
 		IsDegraded:     s.health.getStatus().IsDegraded(),
 		HandoverShare:  s.health.getStatus().HandoverShare,

@@ -6,13 +6,13 @@ import (
 
 	"github.com/driftproof/driftproof/internal/base/hlc"
 	"github.com/driftproof/driftproof/internal/base/task"
+	"github.com/driftproof/driftproof/internal/replica/lease"
 	"github.com/driftproof/driftproof/internal/storage/raftlog"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// A disk counts as slow from diskSlowTimeout into a sync. That is below diskStallTimeout, so that in a stall of all disks no leader
-// hands over to an equally stalled peer. It stays slow for diskRecoveryTimeout, or the first to recover would get every leadership.
-const diskSlowTimeout, diskRecoveryTimeout = 300 * time.Millisecond, time.Second
+// peakSyncDuration is how long a sync counts for the disk's latency. After a stall of all disks, the first to recover would otherwise get every leadership.
+const peakSyncDuration = time.Second
 
 // syncer is the only task that writes the log to disk. One pass syncs whatever all workers have appended.
 type syncer struct {
@@ -21,9 +21,10 @@ type syncer struct {
 	startedAt atomic.Int64
 	// tickedAt is the monotonic time of the last tick. A longer gap than maxTickGap after it is a pause of the process, and not of the disk.
 	tickedAt atomic.Int64
-	// slowUntil is diskRecoveryTimeout after the end of the last slow pass.
-	slowUntil atomic.Int64
-	// lastLatency is the duration of the last pass that wrote anything, at most diskSlowTimeout.
+	// peakLatency is the duration of the longest recent pass. The first pass that ends after peakUntil replaces it.
+	peakLatency atomic.Int64
+	peakUntil   time.Duration
+	// lastLatency is the duration of the last pass that wrote anything, at most lease.MaxFastSyncLatency. It sizes batches.
 	lastLatency atomic.Int64
 	// isRecordDue asks the next pass to persist the peer record.
 	isRecordDue atomic.Bool
@@ -57,14 +58,16 @@ func (s *syncer) recordTick(now time.Duration) {
 	s.tickedAt.Store(int64(now))
 }
 
-func (s *syncer) isDiskSlow(now hlc.Reading) bool {
-	// safeguard: fix-recovered-disk
-	return s.getSyncAge(now) > diskSlowTimeout || now.Monotonic < time.Duration(s.slowUntil.Load())
+// getLatency returns the one measure by which members judge this disk.
+func (s *syncer) getLatency(now hlc.Reading) time.Duration {
+	return max(s.getSyncAge(now), time.Duration(s.peakLatency.Load()))
 }
 
 func (s *syncer) endPass(now hlc.Reading) {
-	if s.getSyncAge(now) > diskSlowTimeout {
-		s.slowUntil.Store(int64(now.Monotonic + diskRecoveryTimeout))
+	// safeguard: fix-recovered-disk
+	if age := s.getSyncAge(now); age >= time.Duration(s.peakLatency.Load()) || now.Monotonic >= s.peakUntil {
+		s.peakLatency.Store(int64(age))
+		s.peakUntil = now.Monotonic + peakSyncDuration
 	}
 	s.startedAt.Store(0)
 }
@@ -81,6 +84,8 @@ func (s *Store) syncLog() {
 	var destroyed []raftlog.GroupID
 	var record *wire.PeerRecord
 	if s.syncer.isRecordDue.Swap(false) || bootRecord != nil || waiter != nil {
+		now := s.config.Clock.Read()
+		s.peers.AllowForSyncLatency(s.syncer.getLatency(now), now)
 		record = s.peers.MakeRecord()
 		destroyed, record.TombstoneSum = s.tombstones.takeDestroyed()
 	}
@@ -97,7 +102,7 @@ func (s *Store) syncLog() {
 	}
 	if sequence > previous {
 		now := s.config.Clock.Read()
-		s.syncer.lastLatency.Store(int64(min(s.syncer.getSyncAge(now), diskSlowTimeout)))
+		s.syncer.lastLatency.Store(int64(min(s.syncer.getSyncAge(now), lease.MaxFastSyncLatency)))
 		s.health.observeSync(s.syncer.getSyncAge(now), now)
 	}
 	s.counters.logSyncs.Add(uint64(sequence - previous))

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/internal/base/keyspace"
-	"github.com/driftproof/driftproof/internal/testing/knownissue"
 )
 
 // mergeWithCutLeaders cuts the link between the two leaders just before the seal, or while it is in transit.
@@ -47,6 +46,6 @@ func TestMergeWithCutLeadersCompletesBesideASlowDisk(t *testing.T) {
 		f.acknowledging.SyncDelay = 350 * time.Millisecond
 		isWritable := isWritableWithin(f.client, f.tenant, "right", 20*time.Second)
 		f.acknowledging.SyncDelay = 0
-		require.True(knownissue.ExpectFailure(t), isWritable, "the left leader has no successor")
+		require.True(t, isWritable, "the left leader has no successor")
 	})
 }

@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/driftproof/driftproof/internal/testing/knownissue"
 )
 
 // setSyncDelays applies delay to the disks of all nodes.
@@ -42,7 +40,7 @@ func TestLeaderIsReplacedBesideSlowDisks(t *testing.T) {
 		isReplaced := isTrueWithin(c, 40*time.Second, func() bool { return f.findDescriptor(f.acknowledging, "right").FindByNode(f.leader.id) == nil })
 		f.client.MustPut(f.tenant, "right")
 		setSyncDelays(c, 0)
-		require.True(knownissue.ExpectFailure(t), isReplaced, "the leader has not handed over")
+		require.True(t, isReplaced, "the leader has not handed over")
 	})
 }
 
@@ -54,6 +52,6 @@ func TestShardElectsALeaderWhenEverySyncTakesASecond(t *testing.T) {
 		f.leader.Kill()
 		isWritable := isWritableWithin(f.client, f.tenant, "right", 20*time.Second)
 		setSyncDelays(c, 0)
-		require.True(knownissue.ExpectFailure(t), isWritable, "the failover has not completed")
+		require.True(t, isWritable, "the failover has not completed")
 	})
 }
