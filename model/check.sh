@@ -17,7 +17,10 @@ fi
 list_cases() {
 	echo pass lease.pml PROPERTY=CEILING MAX_TERM=4
 	echo pass lease.pml PROPERTY=LEASE MAX_TERM=4
+	echo pass lease.pml PROPERTY=BINDING MAX_TERM=4
+	echo pass probe.pml
 	for replaced in 0 2; do
+		echo pass lease.pml PROPERTY=BINDING MAX_TERM=3 REPLACED=$replaced
 		echo pass lease.pml PROPERTY=CEILING MAX_TERM=2 REPLACED=$replaced
 		echo pass lease.pml PROPERTY=LEASE MAX_TERM=3 REPLACED=$replaced
 	done
@@ -46,6 +49,12 @@ list_cases() {
 	done
 	for mutant in ENTRY_WITHOUT_HIGH_WATER SUPPORT_OF_OLD_VOTERS SUPPORT_OF_ONE_JOINT_HALF; do
 		echo fail lease.pml MUTANT=$mutant PROPERTY=CEILING MAX_TERM=2 REPLACED=2
+	done
+	for mutant in GRANT_OF_OTHER_EPOCH BIND_BELOW_TERM VOTE_WHILE_BOUND SERVE_AFTER_HANDOFF; do
+		echo fail lease.pml MUTANT=$mutant PROPERTY=BINDING
+	done
+	for mutant in ANSWER_OF_ANY_EPOCH ANSWER_OF_EARLIER_PROBE EPOCH_BEFORE_PROBE EPOCH_REUSED READ_AFTER_RELEASE; do
+		echo fail probe.pml MUTANT=$mutant
 	done
 	for mutant in ABORT_WHILE_LOCKED SEAL_WITHOUT_FLUSH FLUSH_WITHOUT_LOCK ABSORB_FROZEN_SHARD UNLOCK_ON_TIMEOUT FREEZE_WITHOUT_TIMEOUT; do
 		echo fail merge.pml MUTANT=$mutant

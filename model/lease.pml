@@ -9,6 +9,7 @@
 
 #define CEILING 0 /* If the observed leader uses T, every later leader starts above T. */
 #define LEASE   1 /* While the observed leader has a lease, no later leader exists. */
+#define BINDING 2 /* While it serves, and a majority is in the epoch of its binding, no later leader exists, whatever the clocks do. */
 
 #ifndef PROPERTY
 #define PROPERTY CEILING
@@ -109,7 +110,7 @@ bool isServing = true;
 bool hasUsedTimestamp;
 bool hasSentRelease;
 
-/* A later leader was elected: below T for CEILING, at all for LEASE. */
+/* A later leader was elected: below T for CEILING, at all otherwise. */
 bool hasConflictingLeader;
 byte lastCandidate = NODE_COUNT; /* The candidate of MAX_TERM, once there is one. */
 
@@ -134,7 +135,8 @@ hidden byte entryIndex, stamp, logConfig, logConfigEntry;
 #define END ; checkProperty() }
 
 inline checkProperty() {
-	assert(!(hasConflictingLeader && (PROPERTY == CEILING -> hasUsedTimestamp : HAS_SUPPORT(1))));
+	assert(!(hasConflictingLeader && (PROPERTY == CEILING -> hasUsedTimestamp :
+		(PROPERTY == LEASE -> HAS_SUPPORT(1) : isServing && IS_QUORUM(confirmed | 1, SUPPORT_CONFIG)))));
 	/* Clearing variables that no longer matter merges equivalent states. */
 	granted = granted & ~(voteFloor & maxGranted);
 	if
@@ -281,7 +283,7 @@ end:
 	STEP(self == 0 && isServing && !hasSentRelease) sendRelease(); isServing = IS_MUTANT(SERVE_AFTER_HANDOFF) END
 
 	/* Grants, epochs and bindings. */
-	STEP(NEEDS_SUPPORT(self) && (HAS(confirmed, self) || IS_MUTANT(GRANT_WITHOUT_BINDING)))
+	STEP(PROPERTY != BINDING && NEEDS_SUPPORT(self) && (HAS(confirmed, self) || IS_MUTANT(GRANT_WITHOUT_BINDING)))
 		maxGranted = maxGranted | ((PROPERTY == CEILING && !IS_MUTANT(GRANT_BEFORE_SYNC)) << self);
 		ADD(granted, self); ADD(supporting, self) END
 	/* A lease expires. B4's timing makes that precede the end of its epoch, and the first vote after a restart. */
