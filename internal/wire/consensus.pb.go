@@ -40,8 +40,11 @@ type ReplicaMessage struct {
 	RecoveryAnswer  *RecoveryAnswer        `protobuf:"bytes,12,opt,name=recovery_answer,json=recoveryAnswer,proto3" json:"recovery_answer,omitempty"`
 	RolledBack      *RolledBack            `protobuf:"bytes,13,opt,name=rolled_back,json=rolledBack,proto3" json:"rolled_back,omitempty"`
 	NoSpace         *NoSpace               `protobuf:"bytes,20,opt,name=no_space,json=noSpace,proto3" json:"no_space,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// These pass between two nodes, and name no replica. Their shard ID only selects the asker's worker.
+	Probe         *Probe       `protobuf:"bytes,14,opt,name=probe,proto3" json:"probe,omitempty"`
+	ProbeAnswer   *ProbeAnswer `protobuf:"bytes,15,opt,name=probe_answer,json=probeAnswer,proto3" json:"probe_answer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaMessage) Reset() {
@@ -168,6 +171,20 @@ func (x *ReplicaMessage) GetRolledBack() *RolledBack {
 func (x *ReplicaMessage) GetNoSpace() *NoSpace {
 	if x != nil {
 		return x.NoSpace
+	}
+	return nil
+}
+
+func (x *ReplicaMessage) GetProbe() *Probe {
+	if x != nil {
+		return x.Probe
+	}
+	return nil
+}
+
+func (x *ReplicaMessage) GetProbeAnswer() *ProbeAnswer {
+	if x != nil {
+		return x.ProbeAnswer
 	}
 	return nil
 }
@@ -859,11 +876,109 @@ func (x *RolledBack) GetBootId() uint64 {
 	return 0
 }
 
+// Probe asks a node for its epoch for the sender (T8).
+type Probe struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Probe) Reset() {
+	*x = Probe{}
+	mi := &file_internal_wire_consensus_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Probe) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Probe) ProtoMessage() {}
+
+func (x *Probe) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_consensus_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Probe.ProtoReflect.Descriptor instead.
+func (*Probe) Descriptor() ([]byte, []int) {
+	return file_internal_wire_consensus_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Probe) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+// ProbeAnswer has the epoch as it was after the probe had arrived, or 0.
+type ProbeAnswer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Epoch         uint64                 `protobuf:"fixed64,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProbeAnswer) Reset() {
+	*x = ProbeAnswer{}
+	mi := &file_internal_wire_consensus_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProbeAnswer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProbeAnswer) ProtoMessage() {}
+
+func (x *ProbeAnswer) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_consensus_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProbeAnswer.ProtoReflect.Descriptor instead.
+func (*ProbeAnswer) Descriptor() ([]byte, []int) {
+	return file_internal_wire_consensus_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ProbeAnswer) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *ProbeAnswer) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 var File_internal_wire_consensus_proto protoreflect.FileDescriptor
 
 const file_internal_wire_consensus_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/wire/consensus.proto\x12\x16driftproof.internal.v1\x1a\x19internal/wire/shard.proto\"\xdb\x06\n" +
+	"\x1dinternal/wire/consensus.proto\x12\x16driftproof.internal.v1\x1a\x19internal/wire/shard.proto\"\xd8\a\n" +
 	"\x0eReplicaMessage\x12&\n" +
 	"\x0ffrom_replica_id\x18\x01 \x01(\x04R\rfromReplicaId\x12\"\n" +
 	"\rto_replica_id\x18\x02 \x01(\x04R\vtoReplicaId\x120\n" +
@@ -880,7 +995,9 @@ const file_internal_wire_consensus_proto_rawDesc = "" +
 	"\x0frecovery_answer\x18\f \x01(\v2&.driftproof.internal.v1.RecoveryAnswerR\x0erecoveryAnswer\x12C\n" +
 	"\vrolled_back\x18\r \x01(\v2\".driftproof.internal.v1.RolledBackR\n" +
 	"rolledBack\x12:\n" +
-	"\bno_space\x18\x14 \x01(\v2\x1f.driftproof.internal.v1.NoSpaceR\anoSpace\"0\n" +
+	"\bno_space\x18\x14 \x01(\v2\x1f.driftproof.internal.v1.NoSpaceR\anoSpace\x123\n" +
+	"\x05probe\x18\x0e \x01(\v2\x1d.driftproof.internal.v1.ProbeR\x05probe\x12F\n" +
+	"\fprobe_answer\x18\x0f \x01(\v2#.driftproof.internal.v1.ProbeAnswerR\vprobeAnswer\"0\n" +
 	"\x04Vote\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05floor\x18\x02 \x01(\x06R\x05floor\"=\n" +
@@ -928,7 +1045,12 @@ const file_internal_wire_consensus_proto_rawDesc = "" +
 	"\fis_confirmed\x18\t \x01(\bR\visConfirmed\"%\n" +
 	"\n" +
 	"RolledBack\x12\x17\n" +
-	"\aboot_id\x18\x01 \x01(\x06R\x06bootIdB0Z.github.com/driftproof/driftproof/internal/wireb\x06proto3"
+	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\"\x1f\n" +
+	"\x05Probe\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\";\n" +
+	"\vProbeAnswer\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x06R\x05epochB0Z.github.com/driftproof/driftproof/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_consensus_proto_rawDescOnce sync.Once
@@ -942,7 +1064,7 @@ func file_internal_wire_consensus_proto_rawDescGZIP() []byte {
 	return file_internal_wire_consensus_proto_rawDescData
 }
 
-var file_internal_wire_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_wire_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_wire_consensus_proto_goTypes = []any{
 	(*ReplicaMessage)(nil),  // 0: driftproof.internal.v1.ReplicaMessage
 	(*Vote)(nil),            // 1: driftproof.internal.v1.Vote
@@ -957,8 +1079,10 @@ var file_internal_wire_consensus_proto_goTypes = []any{
 	(*RecoveryQuery)(nil),   // 10: driftproof.internal.v1.RecoveryQuery
 	(*RecoveryAnswer)(nil),  // 11: driftproof.internal.v1.RecoveryAnswer
 	(*RolledBack)(nil),      // 12: driftproof.internal.v1.RolledBack
-	(*EntryID)(nil),         // 13: driftproof.internal.v1.EntryID
-	(*Descriptor)(nil),      // 14: driftproof.internal.v1.Descriptor
+	(*Probe)(nil),           // 13: driftproof.internal.v1.Probe
+	(*ProbeAnswer)(nil),     // 14: driftproof.internal.v1.ProbeAnswer
+	(*EntryID)(nil),         // 15: driftproof.internal.v1.EntryID
+	(*Descriptor)(nil),      // 16: driftproof.internal.v1.Descriptor
 }
 var file_internal_wire_consensus_proto_depIdxs = []int32{
 	1,  // 0: driftproof.internal.v1.ReplicaMessage.vote:type_name -> driftproof.internal.v1.Vote
@@ -973,15 +1097,17 @@ var file_internal_wire_consensus_proto_depIdxs = []int32{
 	11, // 9: driftproof.internal.v1.ReplicaMessage.recovery_answer:type_name -> driftproof.internal.v1.RecoveryAnswer
 	12, // 10: driftproof.internal.v1.ReplicaMessage.rolled_back:type_name -> driftproof.internal.v1.RolledBack
 	9,  // 11: driftproof.internal.v1.ReplicaMessage.no_space:type_name -> driftproof.internal.v1.NoSpace
-	13, // 12: driftproof.internal.v1.Committed.entry:type_name -> driftproof.internal.v1.EntryID
-	10, // 13: driftproof.internal.v1.RecoveryAnswer.query:type_name -> driftproof.internal.v1.RecoveryQuery
-	13, // 14: driftproof.internal.v1.RecoveryAnswer.last_entry:type_name -> driftproof.internal.v1.EntryID
-	14, // 15: driftproof.internal.v1.RecoveryAnswer.shard:type_name -> driftproof.internal.v1.Descriptor
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	13, // 12: driftproof.internal.v1.ReplicaMessage.probe:type_name -> driftproof.internal.v1.Probe
+	14, // 13: driftproof.internal.v1.ReplicaMessage.probe_answer:type_name -> driftproof.internal.v1.ProbeAnswer
+	15, // 14: driftproof.internal.v1.Committed.entry:type_name -> driftproof.internal.v1.EntryID
+	10, // 15: driftproof.internal.v1.RecoveryAnswer.query:type_name -> driftproof.internal.v1.RecoveryQuery
+	15, // 16: driftproof.internal.v1.RecoveryAnswer.last_entry:type_name -> driftproof.internal.v1.EntryID
+	16, // 17: driftproof.internal.v1.RecoveryAnswer.shard:type_name -> driftproof.internal.v1.Descriptor
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_consensus_proto_init() }
@@ -996,7 +1122,7 @@ func file_internal_wire_consensus_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_consensus_proto_rawDesc), len(file_internal_wire_consensus_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

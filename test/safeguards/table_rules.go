@@ -24,6 +24,18 @@ var ruleSafeguards = []safeguard{
 		edits: []edit{replace(" && (request.At != 0 || request.AllowLease)", "")},
 	},
 	{
+		name: "T8-await-probe", guard: inSimulation("TestLeaderWithAFrozenClockServesNoStaleReadByDefault"), expected: staleLease,
+		edits: []edit{replace("c.confirmation != nil", "false")},
+	},
+	{
+		name: "T8-probe-epoch", guard: inSimulation("TestFrozenLeaderThatReachesAVoterOfItsSuccessorServesNoStaleRead"), expected: staleLease,
+		edits: []edit{replace("supporter.Epoch == lease.Epoch(answer.Epoch)", "supporter.Epoch != lease.Epoch(0)")},
+	},
+	{
+		name: "T8-later-probe", guard: test{"internal/replica/store", "TestAnswerToAnEarlierProbeConfirmsNoLaterRead"}, expected: `did not confirm exactly the earlier read`,
+		edits: []edit{replace("p.lastNumber + 1", "p.lastNumber")},
+	},
+	{
 		name: "T8-lease", guard: inSimulation("TestIsolatedLeaderServesNoCurrentReadAfterItsLease"), expected: staleLease,
 		edits: []edit{replace("l.member.now() < l.getQuorumGrant().leaseUntil", "true")},
 	},

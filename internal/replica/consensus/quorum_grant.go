@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/base/hlc"
+	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/replica/lease"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -17,7 +18,21 @@ type quorumGrant struct {
 	peers      *lease.Snapshot
 	ceiling    hlc.Timestamp
 	leaseUntil time.Duration
+	supporters Supporters
 }
+
+// Supporter is a live follower that has bound itself to the leader's term in Epoch, and is a majority together with the leader.
+// No other member can become leader before that epoch ends or the leader stops serving (B3).
+type Supporter struct {
+	Node  keyspace.NodeID
+	Epoch lease.Epoch
+}
+
+// Supporters is in node order, with its unused elements first.
+type Supporters [2]Supporter
+
+// GetSupporters returns the zero value if no single follower can confirm the leader.
+func (l *Leader) GetSupporters() Supporters { return l.getQuorumGrant().supporters }
 
 // GetCeiling returns the highest timestamp that a majority of bound voters has durably granted (T2).
 func (l *Leader) GetCeiling() hlc.Timestamp { return l.getQuorumGrant().ceiling }
@@ -47,7 +62,10 @@ func (l *Leader) getQuorumGrant() *quorumGrant {
 	}
 	*s = quorumGrant{peers: peers}
 	for _, member := range l.member.state.Shard.Replicas {
-		candidate, _ := l.findGrant(member)
+		candidate, isBound := l.findGrant(member)
+		if isBound && l.isMajorityWith(member) {
+			s.supporters = Supporters{s.supporters[1], {Node: member.Node(), Epoch: candidate.Epoch}}
+		}
 		if candidate.Ceiling > s.ceiling && l.hasGrantQuorum(func(grant lease.Grant) bool { return grant.Ceiling >= candidate.Ceiling }) {
 			s.ceiling = candidate.Ceiling
 		}
@@ -55,7 +73,16 @@ func (l *Leader) getQuorumGrant() *quorumGrant {
 			s.leaseUntil = candidate.LeaseUntil
 		}
 	}
+	if s.supporters[0].Node > s.supporters[1].Node {
+		s.supporters[0], s.supporters[1] = s.supporters[1], s.supporters[0]
+	}
 	return s
+}
+
+func (l *Leader) isMajorityWith(follower *wire.Replica) bool {
+	m := l.member
+	isInPair := func(member *wire.Replica) bool { return member.ID() == m.id || member.ID() == follower.ID() }
+	return follower.ID() != m.id && follower.IsVoter() && m.IsAlive(follower) && m.state.Shard.HasQuorum(isInPair)
 }
 
 func (l *Leader) hasGrantQuorum(predicate func(lease.Grant) bool) bool {

@@ -41,6 +41,9 @@ type Host interface {
 	Cache() *Cache
 	// StartRead executes read on another task.
 	StartRead(read Read)
+	// RequestConfirmation returns a confirmation that passes once one of supporters has shown that its epoch
+	// lasted beyond the start of this cycle. It is decided by deadline, or soon after.
+	RequestConfirmation(supporters consensus.Supporters, deadline time.Duration) *Confirmation
 	// DemandCeiling reports a timestamp that a leader has used or, if isBlocked, waits for.
 	DemandCeiling(timestamp hlc.Timestamp, isBlocked bool)
 	// GetWatermarkLimit returns the highest watermark that the catalog permits for span.
@@ -91,13 +94,22 @@ type Call struct {
 	// heldUntil limits the wait for write holds; it is 0 before the first wait.
 	heldUntil  time.Duration
 	isFinished bool
+	// confirmation, if not nil, must pass the response. It holds heldResponse in a list.
+	confirmation *Confirmation
+	heldResponse *wire.Response
+	nextHeld     *Call
 }
 
 // Finish answers the call, unless it has been answered already.
 func (c *Call) Finish(response *wire.Response) {
-	if !c.isFinished {
-		c.isFinished = true
-		response.Id = c.Request.Id
+	if c.isFinished {
+		return
+	}
+	c.isFinished, response.Id = true, c.Request.Id
+	// safeguard: T8-await-probe
+	if c.confirmation != nil && response.Code != wire.Code_CODE_REDIRECT {
+		c.confirmation.pass(c, response)
+	} else {
 		c.Respond(c, response)
 	}
 }

@@ -119,8 +119,7 @@ func (r *Replica) expireCalls() {
 		if clock := r.readClock(); len(l.proposals) > 0 && clock > l.stamper.getTimestampLimit() {
 			call.Finish(l.stamper.describeBlockage(clock))
 		} else {
-			call.Finish(wire.Refusef(wire.Code_CODE_UNAVAILABLE,
-				"the leader of shard %d got no answer from a majority of replicas before the deadline", r.state.Shard.ShardId))
+			call.Finish(describeSilentMajority(r.state.Shard.ShardId))
 		}
 		return true
 	})

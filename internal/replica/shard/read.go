@@ -7,8 +7,10 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/driftproof/driftproof/internal/base/clusterversion"
 	"github.com/driftproof/driftproof/internal/base/hlc"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/replica/consensus"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -31,7 +33,7 @@ type readQueue struct {
 	unconfirmed []*Call
 	rounds      []*readRound
 	lastRoundID uint64
-	// admissible holds reads that arrived under a lease, or whose round is complete and applied.
+	// admissible holds reads that arrived under a lease or with a Confirmation, or whose round is complete and applied.
 	admissible []*Call
 }
 
@@ -42,6 +44,17 @@ func isRead(operation wire.Operation) bool {
 		return true
 	default:
 		return false
+	}
+}
+
+// confirmRead lets a read run while its node probes a supporter. Without one, it waits for a round of the whole shard.
+func (r *Replica) confirmRead(call *Call) {
+	l := r.leader
+	if supporters := l.GetSupporters(); supporters != (consensus.Supporters{}) && r.config.VersionGate.IsActive(clusterversion.Extended) {
+		call.confirmation = r.host.RequestConfirmation(supporters, call.Deadline)
+		l.admissible = append(l.admissible, call)
+	} else {
+		l.unconfirmed = append(l.unconfirmed, call)
 	}
 }
 

@@ -33,8 +33,8 @@ func (r *Replica) submitToLeader(call *Call) {
 	case isRead(request.Operation) && (request.At != 0 || request.AllowLease) && l.HasLease():
 		l.admissible = append(l.admissible, call)
 	case isRead(request.Operation):
-		// A read at a timestamp would be exact without a round. The round keeps a deposed leader from ignoring a newer watermark.
-		l.unconfirmed = append(l.unconfirmed, call)
+		// A read at a timestamp would be exact without a confirmation, which keeps a deposed leader from ignoring a newer watermark.
+		r.confirmRead(call)
 	case request.Operation == wire.Operation_OPERATION_TRANSFER_LEADER:
 		r.transferOnRequest(call)
 	default:

@@ -85,6 +85,10 @@ func (w *worker) GetWatermarkBound(span keyspace.Span) (hlc.Timestamp, mvcc.Hold
 	return w.store.safePoints.getWatermarkBound(span, w.conditions.Now.Monotonic)
 }
 
+func (w *worker) RequestConfirmation(supporters consensus.Supporters, deadline time.Duration) *shard.Confirmation {
+	return w.prober.requestConfirmation(supporters, w.conditions.Now.Monotonic, deadline)
+}
+
 func (w *worker) DemandCeiling(timestamp hlc.Timestamp, isBlocked bool) {
 	w.demand, w.isBlocked = max(w.demand, timestamp), w.isBlocked || isBlocked
 }

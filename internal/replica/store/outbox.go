@@ -34,6 +34,11 @@ func (o *outbox) add(outgoing envelope) {
 	peer.byteCount += estimateMessageBytes(outgoing.message)
 }
 
+func (o *outbox) hasMessages(to keyspace.NodeID) bool {
+	index, isKnown := o.indexes[to]
+	return isKnown && len(o.peers[index].envelopes) > 0
+}
+
 func (o *outbox) flush(s *Store) {
 	for index := range o.peers {
 		peer := &o.peers[index]

@@ -189,8 +189,8 @@ func Open(config Config) (*Store, error) {
 	}
 	s.sweeper = newSweeper(s)
 	s.heartbeats = newHeartbeats(s)
-	for range config.WorkerCount {
-		s.workers = append(s.workers, newWorker(s))
+	for index := range config.WorkerCount {
+		s.workers = append(s.workers, newWorker(s, index))
 	}
 	if err := s.loadReplicas(tombstones); err != nil {
 		return nil, err

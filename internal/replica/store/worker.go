@@ -54,6 +54,7 @@ type worker struct {
 	reader          *mvcc.Reader
 	cache           *shard.Cache
 	outbox          outbox
+	prober          prober
 	gets            []shard.Read
 	// demand is the highest timestamp that this cycle used or, if isBlocked, could not use.
 	demand    hlc.Timestamp
@@ -68,8 +69,9 @@ type worker struct {
 	afterCommit []func()
 }
 
-func newWorker(store *Store) *worker {
+func newWorker(store *Store, index int) *worker {
 	w := &worker{store: store, slots: map[keyspace.ShardID]*slot{}, cache: shard.NewCache(store.config.CacheBytes / int64(store.config.WorkerCount))}
+	w.prober = prober{route: keyspace.ShardID(index), peers: map[keyspace.NodeID]*probedPeer{}}
 	w.trigger = task.NewTrigger(store.tasks, w.runCycle)
 	return w
 }
@@ -144,11 +146,12 @@ func (w *worker) runCycle() {
 	w.spareInbox = slices.Delete(inbox, 0, len(inbox))
 	if w.isTickDue.Swap(false) {
 		w.tickReplicas()
+		w.prober.tick(&w.outbox, &w.conditions)
 	}
 	w.activateSynced()
 	w.advanceReplicas()
 	// Peers and the disk start their work before this node applies.
-	w.outbox.flush(w.store)
+	w.sendFrames()
 	var writeDelay time.Duration
 	if w.batch != nil {
 		writeDelay = w.batch.GetWriteDelay()
@@ -158,16 +161,21 @@ func (w *worker) runCycle() {
 		w.finishReplicas()
 	}
 	w.startGets()
-	w.outbox.flush(w.store)
+	w.sendFrames()
 	w.publishDemand()
 	w.cache.Trim()
-	w.isIdle.Store(len(w.ticking) == 0)
-	if len(w.ticking) > 0 {
+	isIdle := len(w.ticking) == 0 && len(w.prober.pending) == 0
+	if w.isIdle.Store(isIdle); !isIdle {
 		w.store.ticker.start()
 	}
 	if writeDelay > 0 {
 		_ = w.store.config.Runtime.Sleep(w.store.ctx, writeDelay) // The next cycle sees a cancellation.
 	}
+}
+
+func (w *worker) sendFrames() {
+	w.prober.sendProbes(&w.outbox, w.conditions.Now.Monotonic)
+	w.outbox.flush(w.store)
 }
 
 func (w *worker) dispatch(item input) {
@@ -176,7 +184,7 @@ func (w *worker) dispatch(item input) {
 	}
 	writeCount := 0
 	for _, envelope := range item.envelopes {
-		if w.messages.admit(envelope) {
+		if !w.deliverProbe(envelope) && w.messages.admit(envelope) {
 			writeCount += len(envelope.message.Raft.GetEntries())
 			w.deliver(envelope)
 		}
@@ -264,4 +272,5 @@ func (w *worker) closeReplicas(inbox []input) {
 	for _, slot := range w.ordered {
 		w.closeReplica(slot)
 	}
+	w.prober.close()
 }
