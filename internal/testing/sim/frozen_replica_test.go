@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -46,7 +47,7 @@ func TestSnapshotOfAFrozenReplicaKeepsLaterWrites(t *testing.T) {
 		c.WaitUntil("the lagging node freezes the right shard", func() bool { return f.findState(f.lagging, f.right.ID()).Merge.IsFrozen() })
 		c.Sleep(500 * time.Millisecond)
 		c.GetLink(f.lagging, f.leader).IsCut, c.GetLink(f.leader, f.lagging).IsCut = true, true
-		f.acknowledging.SyncDelay = 350 * time.Millisecond // Otherwise the left leader hands over to it, which completes the merge.
+		f.acknowledging.refuseLeaderships() // Otherwise the left leader hands over to it, which completes the merge.
 		c.Sleep(truncationDelay)
 		require.True(c, f.hasSealed(f.leader))
 		f.lagging.DropsSnapshot = func(descriptor *wire.Descriptor) bool {
@@ -57,7 +58,7 @@ func TestSnapshotOfAFrozenReplicaKeepsLaterWrites(t *testing.T) {
 		}
 		c.HealNetwork()
 		c.WaitUntil("the installation starts", f.lagging.IsInEngineCall)
-		f.acknowledging.SyncDelay, f.lagging.DropsSnapshot = 0, nil
+		f.lagging.DropsSnapshot = nil
 		f.client.MustLead(f.tenant.ID, "left", f.leader)
 		c.WaitUntil("the lagging node absorbs the right shard", func() bool { return f.hasAbsorbed(f.lagging) })
 		f.client.MustPut(f.tenant, "right")
@@ -65,7 +66,16 @@ func TestSnapshotOfAFrozenReplicaKeepsLaterWrites(t *testing.T) {
 		f.lagging.BlocksEngineCalls = nil
 		c.Sleep(time.Second)
 		f.readFromLaggingNode()
+		f.acknowledging.Kill()
+		f.acknowledging.Start()
 	})
+}
+
+// refuseLeaderships begins a drain, which lasts until the node restarts, and does not wait for it.
+func (n *Node) refuseLeaderships() {
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	_ = n.instance.components.Store.Drain(ctx) // It reports the cancellation.
 }
 
 // The left shard's snapshot ends before the key "right", and clears it. The sealed replica stays open until the installation returns.
