@@ -56,6 +56,8 @@ Other work kept the machine's load average at 70 to 100 on 32 cores, so compare 
 
 **The hold's own gain.** With the check and without the hold, a multi-get beside writers ran into its timeout of 5 s in each run, after 429 to 975 attempts.
 
+**Before the upgrade.** Against nodes of `b6f5f55`, one short run had medians of 4.3, 7.9 and 13.2 ms for the three rows with two shards, since each key is read twice.
+
 **Limit.** If a repeat takes over 100 ms, as from a distant Go client, keys that are written continuously make the call fail with `unavailable`, and the message suggests `at`.
 
 ## Tests
