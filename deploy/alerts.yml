@@ -26,10 +26,7 @@ groups:
           summary: "{{ $value }} shards have no serving leader."
           runbook: docs/runbook.md#a-lost-majority
       - alert: DriftproofCatalogUnavailable
-        # A node of an older release may run the controller without exporting the metric. Leaderless replicas then decide.
-        expr: >-
-          (count by (job) (driftproof_controller_active) == count by (job) (driftproof_ready) or sum by (job) (driftproof_leaderless_replicas) > 0)
-          unless on (job) driftproof_controller_active == 1
+        expr: count by (job) (driftproof_controller_active) unless on (job) driftproof_controller_active == 1
         for: 1m
         labels: {severity: critical}
         annotations:

@@ -12,6 +12,11 @@ import (
 // and leaves time for a survey within the default timeout.
 const surveyDelay = 2 * time.Second
 
+// Status returns the controller's view of the cluster.
+func (s *Session) Status(ctx context.Context) (*wire.ClusterStatus, error) {
+	return s.getStatus(ctx, &wire.GetStatusRequest{})
+}
+
 // getStatus returns the controller's status or, while shards wait after a restart and the catalog is unavailable, that of a survey.
 func (s *Session) getStatus(ctx context.Context, request *wire.GetStatusRequest) (*wire.ClusterStatus, error) {
 	ctx, cancelTimeout := s.db.router.WithDefaultTimeout(ctx)

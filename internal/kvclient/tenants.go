@@ -82,7 +82,7 @@ func (s *Session) CreateTenant(ctx context.Context, name string) (TenantInfo, er
 
 // CreateGroupedTenant is CreateTenant with a key group rule, as wire.ParseGroupRule takes it.
 func (s *Session) CreateGroupedTenant(ctx context.Context, name, delimiter string, depth int64) (TenantInfo, error) {
-	rule, err := wire.ParseGroupRule(delimiter, depth)
+	_, err := wire.ParseGroupRule(delimiter, depth)
 	if err := cmp.Or(wire.ValidateTenantName(name), err); err != nil {
 		return TenantInfo{}, err
 	}
@@ -94,10 +94,6 @@ func (s *Session) CreateGroupedTenant(ctx context.Context, name, delimiter strin
 	}
 	info := decodeTenant(response.Tenant)
 	s.db.names.insert(info)
-	if info.ID.GroupRule() != rule {
-		return TenantInfo{}, wire.Errorf(wire.Code_CODE_TENANT_EXISTS,
-			"the cluster does not support key groups, and has created tenant %q without them; delete it, and upgrade the nodes", name)
-	}
 	return info, nil
 }
 

@@ -104,9 +104,6 @@ type ControlRequest struct {
 	//	*ControlRequest_SplitShard
 	//	*ControlRequest_ReportBatch
 	//	*ControlRequest_Upgrade
-	//	*ControlRequest_LegacyJoin
-	//	*ControlRequest_LegacyReport
-	//	*ControlRequest_LegacyReportBatch
 	//	*ControlRequest_Checkpoint
 	//	*ControlRequest_PrepareRebuild
 	//	*ControlRequest_GetCatalogInfo
@@ -329,33 +326,6 @@ func (x *ControlRequest) GetUpgrade() *UpgradeRequest {
 	return nil
 }
 
-func (x *ControlRequest) GetLegacyJoin() []byte {
-	if x != nil {
-		if x, ok := x.Operation.(*ControlRequest_LegacyJoin); ok {
-			return x.LegacyJoin
-		}
-	}
-	return nil
-}
-
-func (x *ControlRequest) GetLegacyReport() []byte {
-	if x != nil {
-		if x, ok := x.Operation.(*ControlRequest_LegacyReport); ok {
-			return x.LegacyReport
-		}
-	}
-	return nil
-}
-
-func (x *ControlRequest) GetLegacyReportBatch() []byte {
-	if x != nil {
-		if x, ok := x.Operation.(*ControlRequest_LegacyReportBatch); ok {
-			return x.LegacyReportBatch
-		}
-	}
-	return nil
-}
-
 func (x *ControlRequest) GetCheckpoint() *CheckpointRequest {
 	if x != nil {
 		if x, ok := x.Operation.(*ControlRequest_Checkpoint); ok {
@@ -512,19 +482,6 @@ type ControlRequest_Upgrade struct {
 	Upgrade *UpgradeRequest `protobuf:"bytes,73,opt,name=upgrade,proto3,oneof"`
 }
 
-type ControlRequest_LegacyJoin struct {
-	// The join, report and report_batch of cluster version 1, which are refused. Its controller refuses the present numbers.
-	LegacyJoin []byte `protobuf:"bytes,13,opt,name=legacy_join,json=legacyJoin,proto3,oneof"`
-}
-
-type ControlRequest_LegacyReport struct {
-	LegacyReport []byte `protobuf:"bytes,14,opt,name=legacy_report,json=legacyReport,proto3,oneof"`
-}
-
-type ControlRequest_LegacyReportBatch struct {
-	LegacyReportBatch []byte `protobuf:"bytes,17,opt,name=legacy_report_batch,json=legacyReportBatch,proto3,oneof"`
-}
-
 type ControlRequest_Checkpoint struct {
 	// -> checkpoint.
 	Checkpoint *CheckpointRequest `protobuf:"bytes,30,opt,name=checkpoint,proto3,oneof"`
@@ -596,12 +553,6 @@ func (*ControlRequest_SplitShard) isControlRequest_Operation() {}
 func (*ControlRequest_ReportBatch) isControlRequest_Operation() {}
 
 func (*ControlRequest_Upgrade) isControlRequest_Operation() {}
-
-func (*ControlRequest_LegacyJoin) isControlRequest_Operation() {}
-
-func (*ControlRequest_LegacyReport) isControlRequest_Operation() {}
-
-func (*ControlRequest_LegacyReportBatch) isControlRequest_Operation() {}
 
 func (*ControlRequest_Checkpoint) isControlRequest_Operation() {}
 
@@ -1890,7 +1841,7 @@ type ClusterStatus struct {
 	RecoveryWaits []*RecoveryWait `protobuf:"bytes,80,rep,name=recovery_waits,json=recoveryWaits,proto3" json:"recovery_waits,omitempty"`
 	// The status comes from OPERATION_SURVEY_STATUS, and holds only the nodes and the shards.
 	CatalogUnavailable bool `protobuf:"varint,81,opt,name=catalog_unavailable,json=catalogUnavailable,proto3" json:"catalog_unavailable,omitempty"`
-	// The controller has asked the nodes after the request. One of cluster version 2 answers from earlier reports.
+	// Always set. Without it, a client of cluster version 3 waits for newer reports.
 	HasNewEvidence bool `protobuf:"varint,82,opt,name=has_new_evidence,json=hasNewEvidence,proto3" json:"has_new_evidence,omitempty"`
 	// That of Settings.
 	BalancingPaused bool `protobuf:"varint,120,opt,name=balancing_paused,json=balancingPaused,proto3" json:"balancing_paused,omitempty"`
@@ -3805,7 +3756,7 @@ var File_internal_wire_control_proto protoreflect.FileDescriptor
 
 const file_internal_wire_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/control.proto\x12\x16driftproof.internal.v1\x1a\x1ainternal/wire/backup.proto\x1a\x1binternal/wire/monitor.proto\x1a\x1binternal/wire/rebuild.proto\x1a\x1cinternal/wire/recovery.proto\x1a\x1binternal/wire/request.proto\x1a\x1binternal/wire/restart.proto\x1a\x19internal/wire/shard.proto\x1a\x1binternal/wire/version.proto\"\xbd\x11\n" +
+	"\x1binternal/wire/control.proto\x12\x16driftproof.internal.v1\x1a\x1ainternal/wire/backup.proto\x1a\x1binternal/wire/monitor.proto\x1a\x1binternal/wire/rebuild.proto\x1a\x1cinternal/wire/recovery.proto\x1a\x1binternal/wire/request.proto\x1a\x1binternal/wire/restart.proto\x1a\x19internal/wire/shard.proto\x1a\x1binternal/wire/version.proto\"\xd3\x10\n" +
 	"\x0eControlRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x06R\x05after\x12\x1d\n" +
 	"\n" +
@@ -3831,11 +3782,7 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\vsplit_shard\x18\x10 \x01(\v2).driftproof.internal.v1.SplitShardRequestH\x00R\n" +
 	"splitShard\x12H\n" +
 	"\freport_batch\x18H \x01(\v2#.driftproof.internal.v1.ReportBatchH\x00R\vreportBatch\x12B\n" +
-	"\aupgrade\x18I \x01(\v2&.driftproof.internal.v1.UpgradeRequestH\x00R\aupgrade\x12!\n" +
-	"\vlegacy_join\x18\r \x01(\fH\x00R\n" +
-	"legacyJoin\x12%\n" +
-	"\rlegacy_report\x18\x0e \x01(\fH\x00R\flegacyReport\x120\n" +
-	"\x13legacy_report_batch\x18\x11 \x01(\fH\x00R\x11legacyReportBatch\x12K\n" +
+	"\aupgrade\x18I \x01(\v2&.driftproof.internal.v1.UpgradeRequestH\x00R\aupgrade\x12K\n" +
 	"\n" +
 	"checkpoint\x18\x1e \x01(\v2).driftproof.internal.v1.CheckpointRequestH\x00R\n" +
 	"checkpoint\x12X\n" +
@@ -3846,7 +3793,7 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\fget_settings\x182 \x01(\v2*.driftproof.internal.v1.GetSettingsRequestH\x00R\vgetSettings\x12X\n" +
 	"\x0fchange_settings\x183 \x01(\v2-.driftproof.internal.v1.ChangeSettingsRequestH\x00R\x0echangeSettings\x12V\n" +
 	"\x0fget_tenant_rate\x187 \x01(\v2,.driftproof.internal.v1.GetTenantRateRequestH\x00R\rgetTenantRateB\v\n" +
-	"\toperation\"\xa7\n" +
+	"\toperationJ\x04\b\r\x10\x0eJ\x04\b\x0e\x10\x0fJ\x04\b\x11\x10\x12\"\xa7\n" +
 	"\n" +
 	"\x0fControlResponse\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x126\n" +
@@ -4362,9 +4309,6 @@ func file_internal_wire_control_proto_init() {
 		(*ControlRequest_SplitShard)(nil),
 		(*ControlRequest_ReportBatch)(nil),
 		(*ControlRequest_Upgrade)(nil),
-		(*ControlRequest_LegacyJoin)(nil),
-		(*ControlRequest_LegacyReport)(nil),
-		(*ControlRequest_LegacyReportBatch)(nil),
 		(*ControlRequest_Checkpoint)(nil),
 		(*ControlRequest_PrepareRebuild)(nil),
 		(*ControlRequest_GetCatalogInfo)(nil),

@@ -195,45 +195,6 @@ func (m *ControlRequest_Upgrade) CloneVT() isControlRequest_Operation {
 	return r
 }
 
-func (m *ControlRequest_LegacyJoin) CloneVT() isControlRequest_Operation {
-	if m == nil {
-		return (*ControlRequest_LegacyJoin)(nil)
-	}
-	r := new(ControlRequest_LegacyJoin)
-	if rhs := m.LegacyJoin; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.LegacyJoin = tmpBytes
-	}
-	return r
-}
-
-func (m *ControlRequest_LegacyReport) CloneVT() isControlRequest_Operation {
-	if m == nil {
-		return (*ControlRequest_LegacyReport)(nil)
-	}
-	r := new(ControlRequest_LegacyReport)
-	if rhs := m.LegacyReport; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.LegacyReport = tmpBytes
-	}
-	return r
-}
-
-func (m *ControlRequest_LegacyReportBatch) CloneVT() isControlRequest_Operation {
-	if m == nil {
-		return (*ControlRequest_LegacyReportBatch)(nil)
-	}
-	r := new(ControlRequest_LegacyReportBatch)
-	if rhs := m.LegacyReportBatch; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.LegacyReportBatch = tmpBytes
-	}
-	return r
-}
-
 func (m *ControlRequest_Checkpoint) CloneVT() isControlRequest_Operation {
 	if m == nil {
 		return (*ControlRequest_Checkpoint)(nil)
@@ -1611,34 +1572,6 @@ func (m *ControlRequest_ListShards) MarshalToSizedBufferVT(dAtA []byte) (int, er
 	}
 	return len(dAtA) - i, nil
 }
-func (m *ControlRequest_LegacyJoin) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *ControlRequest_LegacyJoin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	i := len(dAtA)
-	i -= len(m.LegacyJoin)
-	copy(dAtA[i:], m.LegacyJoin)
-	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LegacyJoin)))
-	i--
-	dAtA[i] = 0x6a
-	return len(dAtA) - i, nil
-}
-func (m *ControlRequest_LegacyReport) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *ControlRequest_LegacyReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	i := len(dAtA)
-	i -= len(m.LegacyReport)
-	copy(dAtA[i:], m.LegacyReport)
-	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LegacyReport)))
-	i--
-	dAtA[i] = 0x72
-	return len(dAtA) - i, nil
-}
 func (m *ControlRequest_SetNodeMode) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -1677,22 +1610,6 @@ func (m *ControlRequest_SplitShard) MarshalToSizedBufferVT(dAtA []byte) (int, er
 		i--
 		dAtA[i] = 0x82
 	}
-	return len(dAtA) - i, nil
-}
-func (m *ControlRequest_LegacyReportBatch) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *ControlRequest_LegacyReportBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	i := len(dAtA)
-	i -= len(m.LegacyReportBatch)
-	copy(dAtA[i:], m.LegacyReportBatch)
-	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LegacyReportBatch)))
-	i--
-	dAtA[i] = 0x1
-	i--
-	dAtA[i] = 0x8a
 	return len(dAtA) - i, nil
 }
 func (m *ControlRequest_Checkpoint) MarshalToVT(dAtA []byte) (int, error) {
@@ -5161,26 +5078,6 @@ func (m *ControlRequest_ListShards) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *ControlRequest_LegacyJoin) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	l = len(m.LegacyJoin)
-	n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	return n
-}
-func (m *ControlRequest_LegacyReport) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	l = len(m.LegacyReport)
-	n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	return n
-}
 func (m *ControlRequest_SetNodeMode) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -5203,16 +5100,6 @@ func (m *ControlRequest_SplitShard) SizeVT() (n int) {
 		l = m.SplitShard.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	return n
-}
-func (m *ControlRequest_LegacyReportBatch) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	l = len(m.LegacyReportBatch)
-	n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	return n
 }
 func (m *ControlRequest_Checkpoint) SizeVT() (n int) {
@@ -7007,72 +6894,6 @@ func (m *ControlRequest) UnmarshalVT(dAtA []byte) error {
 				m.Operation = &ControlRequest_ListShards{ListShards: v}
 			}
 			iNdEx = postIndex
-		case 13:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LegacyJoin", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			v := make([]byte, postIndex-iNdEx)
-			copy(v, dAtA[iNdEx:postIndex])
-			m.Operation = &ControlRequest_LegacyJoin{LegacyJoin: v}
-			iNdEx = postIndex
-		case 14:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LegacyReport", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			v := make([]byte, postIndex-iNdEx)
-			copy(v, dAtA[iNdEx:postIndex])
-			m.Operation = &ControlRequest_LegacyReport{LegacyReport: v}
-			iNdEx = postIndex
 		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SetNodeMode", wireType)
@@ -7154,39 +6975,6 @@ func (m *ControlRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				m.Operation = &ControlRequest_SplitShard{SplitShard: v}
 			}
-			iNdEx = postIndex
-		case 17:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LegacyReportBatch", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			v := make([]byte, postIndex-iNdEx)
-			copy(v, dAtA[iNdEx:postIndex])
-			m.Operation = &ControlRequest_LegacyReportBatch{LegacyReportBatch: v}
 			iNdEx = postIndex
 		case 30:
 			if wireType != 2 {
@@ -15702,70 +15490,6 @@ func (m *ControlRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Operation = &ControlRequest_ListShards{ListShards: v}
 			}
 			iNdEx = postIndex
-		case 13:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LegacyJoin", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			v := dAtA[iNdEx:postIndex]
-			m.Operation = &ControlRequest_LegacyJoin{LegacyJoin: v}
-			iNdEx = postIndex
-		case 14:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LegacyReport", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			v := dAtA[iNdEx:postIndex]
-			m.Operation = &ControlRequest_LegacyReport{LegacyReport: v}
-			iNdEx = postIndex
 		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SetNodeMode", wireType)
@@ -15847,38 +15571,6 @@ func (m *ControlRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				m.Operation = &ControlRequest_SplitShard{SplitShard: v}
 			}
-			iNdEx = postIndex
-		case 17:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LegacyReportBatch", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			v := dAtA[iNdEx:postIndex]
-			m.Operation = &ControlRequest_LegacyReportBatch{LegacyReportBatch: v}
 			iNdEx = postIndex
 		case 30:
 			if wireType != 2 {

@@ -76,8 +76,6 @@ type NodeReplication struct {
 	LedShards []*ShardReplication `protobuf:"bytes,2,rep,name=led_shards,json=ledShards,proto3" json:"led_shards,omitempty"`
 	// The shards of its other replicas. Set only with ReplicationRequest.voter_node_id.
 	OtherShardIds []uint64 `protobuf:"varint,3,rep,packed,name=other_shard_ids,json=otherShardIds,proto3" json:"other_shard_ids,omitempty"`
-	// Set by the caller: the node answered, but its build does not know the request.
-	IsUnsupported bool `protobuf:"varint,4,opt,name=is_unsupported,json=isUnsupported,proto3" json:"is_unsupported,omitempty"`
 	// The nodes that share a shard with this one, and of which it has received no frame. Set only without ReplicationRequest.voter_node_id.
 	SilentNodeIds []uint64 `protobuf:"varint,5,rep,packed,name=silent_node_ids,json=silentNodeIds,proto3" json:"silent_node_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -133,13 +131,6 @@ func (x *NodeReplication) GetOtherShardIds() []uint64 {
 		return x.OtherShardIds
 	}
 	return nil
-}
-
-func (x *NodeReplication) GetIsUnsupported() bool {
-	if x != nil {
-		return x.IsUnsupported
-	}
-	return false
 }
 
 func (x *NodeReplication) GetSilentNodeIds() []uint64 {
@@ -226,14 +217,13 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"\n" +
 	"\x1finternal/wire/replication.proto\x12\x16driftproof.internal.v1\x1a\x1binternal/wire/request.proto\"8\n" +
 	"\x12ReplicationRequest\x12\"\n" +
-	"\rvoter_node_id\x18\x01 \x01(\x04R\vvoterNodeId\"\xee\x01\n" +
+	"\rvoter_node_id\x18\x01 \x01(\x04R\vvoterNodeId\"\xcd\x01\n" +
 	"\x0fNodeReplication\x12\x1b\n" +
 	"\tcan_grant\x18\x01 \x01(\bR\bcanGrant\x12G\n" +
 	"\n" +
 	"led_shards\x18\x02 \x03(\v2(.driftproof.internal.v1.ShardReplicationR\tledShards\x12&\n" +
-	"\x0fother_shard_ids\x18\x03 \x03(\x04R\rotherShardIds\x12%\n" +
-	"\x0eis_unsupported\x18\x04 \x01(\bR\risUnsupported\x12&\n" +
-	"\x0fsilent_node_ids\x18\x05 \x03(\x04R\rsilentNodeIds\"\xd3\x01\n" +
+	"\x0fother_shard_ids\x18\x03 \x03(\x04R\rotherShardIds\x12&\n" +
+	"\x0fsilent_node_ids\x18\x05 \x03(\x04R\rsilentNodeIdsJ\x04\b\x04\x10\x05\"\xd3\x01\n" +
 	"\x10ShardReplication\x123\n" +
 	"\x05route\x18\x01 \x01(\v2\x1d.driftproof.internal.v1.RouteR\x05route\x12(\n" +
 	"\x10current_node_ids\x18\x02 \x03(\x04R\x0ecurrentNodeIds\x12.\n" +

@@ -42,7 +42,6 @@ func (m *NodeReplication) CloneVT() *NodeReplication {
 	}
 	r := new(NodeReplication)
 	r.CanGrant = m.CanGrant
-	r.IsUnsupported = m.IsUnsupported
 	if rhs := m.LedShards; rhs != nil {
 		tmpContainer := make([]*ShardReplication, len(rhs))
 		for k, v := range rhs {
@@ -182,16 +181,6 @@ func (m *NodeReplication) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
 		i--
 		dAtA[i] = 0x2a
-	}
-	if m.IsUnsupported {
-		i--
-		if m.IsUnsupported {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x20
 	}
 	if len(m.OtherShardIds) > 0 {
 		var pksize4 int
@@ -350,9 +339,6 @@ func (m *NodeReplication) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
-	}
-	if m.IsUnsupported {
-		n += 2
 	}
 	if len(m.SilentNodeIds) > 0 {
 		l = 0
@@ -621,26 +607,6 @@ func (m *NodeReplication) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field OtherShardIds", wireType)
 			}
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsUnsupported", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsUnsupported = bool(v != 0)
 		case 5:
 			if wireType == 0 {
 				var v uint64
@@ -1170,26 +1136,6 @@ func (m *NodeReplication) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field OtherShardIds", wireType)
 			}
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsUnsupported", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsUnsupported = bool(v != 0)
 		case 5:
 			if wireType == 0 {
 				var v uint64

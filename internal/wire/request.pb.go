@@ -1033,7 +1033,7 @@ type Response struct {
 	ResumeKey []byte `protobuf:"bytes,8,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"`
 	// The response to a ping has this if it has passed other responses.
 	HasMore bool `protobuf:"varint,9,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
-	// The request's reverse, which a node of cluster version 1 ignores.
+	// The request's reverse. A client of cluster version 3 requires it.
 	Reverse    bool   `protobuf:"varint,71,opt,name=reverse,proto3" json:"reverse,omitempty"`
 	Route      *Route `protobuf:"bytes,10,opt,name=route,proto3" json:"route,omitempty"`
 	Watermark  uint64 `protobuf:"fixed64,11,opt,name=watermark,proto3" json:"watermark,omitempty"`

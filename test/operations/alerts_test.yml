@@ -72,27 +72,6 @@ tests:
         eval_time: 2m
         exp_samples:
           - {labels: '{alertname="DriftproofReplicasLeaderless", severity="warning"}', value: 1}
-  # Node b runs an older release, and the controller.
-  - interval: 1m
-    input_series:
-      - {series: 'driftproof_ready{instance="a"}', values: 1x5}
-      - {series: 'driftproof_ready{instance="b"}', values: 1x5}
-      - {series: 'driftproof_controller_active{instance="a"}', values: 0x5}
-    promql_expr_test:
-      - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
-        eval_time: 2m
-        exp_samples: []
-  # Node b runs an older release, and has lost its majority.
-  - interval: 1m
-    input_series:
-      - {series: 'driftproof_ready{instance="b"}', values: 1x5}
-      - {series: 'driftproof_leaderless_replicas{instance="b"}', values: 1x5}
-    promql_expr_test:
-      - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
-        eval_time: 2m
-        exp_samples:
-          - {labels: '{alertname="DriftproofCatalogUnavailable", severity="critical"}', value: 1}
-          - {labels: '{alertname="DriftproofReplicasLeaderless", severity="warning"}', value: 1}
   # A busy node has a small headroom, and a single sample can be negative.
   - interval: 15s
     input_series:

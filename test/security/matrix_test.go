@@ -103,7 +103,6 @@ var namedAudiences = map[string]audience{
 	"resolve_tenant": readers, "create_snapshot": readers, "delete_snapshot": readers, "list_snapshots": readers, "get_safe_point": readers,
 	"list_tenants": clusterReaders, "get_catalog_info": clusterReaders, "get_settings": clusterReaders, "get_tenant_rate": readers,
 	"get_status": monitors, "join": nodes, "report": nodes, "report_batch": nodes, "checkpoint": nodes, "prepare_rebuild": nodes,
-	"legacy_join": nodes, "legacy_report": nodes, "legacy_report_batch": nodes,
 }
 
 func findAudience(name protoreflect.Name) audience {

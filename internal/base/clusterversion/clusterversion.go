@@ -13,17 +13,14 @@
 // and then restart with an older build.
 package clusterversion
 
-import (
-	"errors"
-	"fmt"
-)
+import "fmt"
 
 // Version identifies the messages between nodes and the formats in a data directory.
 type Version uint32
 
 // To add a version, add a constant that names its feature, and set latest to it.
 const (
-	// Legacy is the version of the builds that had no cluster version. No build supports it together with another.
+	// Legacy is the version of the builds that had no cluster version. Only their stored data is supported.
 	Legacy Version = 1
 	// Initial is the version that a data directory or a catalog of Legacy has once a later build opens it.
 	Initial Version = 2
@@ -33,14 +30,16 @@ const (
 	Extended Version = 4
 
 	oldest = Initial
-	latest = Extended
+	// oldestPeer is the version that every other node's build must support, even while an earlier one is active.
+	oldestPeer = Fenced
+	latest     = Extended
 )
 
 // supportsNextVersion is set to "true" by the linker for upgrade tests. The additional version has no feature.
 var supportsNextVersion string
 
-// ErrLegacyPeer is the refusal of a node of version Legacy.
-var ErrLegacyPeer = errors.New("a build of cluster version 1 cannot run beside a later build: stop all nodes, then start all with the later build")
+// ErrOutdatedPeer is the refusal of a node whose build does not support oldestPeer.
+var ErrOutdatedPeer = fmt.Errorf("a build without cluster version %d cannot run beside this one: stop all nodes, then start all with the later build", oldestPeer)
 
 // Range is the versions from Minimum to Maximum, inclusive.
 type Range struct{ Minimum, Maximum Version }
@@ -65,14 +64,16 @@ func ParseRange(text string) (parsed Range, err error) {
 	return parsed, nil
 }
 
-// Restrict returns the versions of r that a node with state can still use.
-func (r Range) Restrict(state State) Range { return Range{max(r.Minimum, state.Required), r.Maximum} }
+// Restrict returns the versions of r of which the peers of a node with state must support one.
+func (r Range) Restrict(state State) Range {
+	return Range{max(r.Minimum, state.Required, oldestPeer), r.Maximum}
+}
 
 // CheckPeers returns an error unless two nodes' restricted ranges have a version in common.
 func CheckPeers(sender, receiver Range) error {
 	switch needed := max(sender.Minimum, receiver.Minimum); {
-	case sender.Minimum <= Legacy:
-		return ErrLegacyPeer
+	case sender.Maximum < oldestPeer:
+		return ErrOutdatedPeer
 	case needed > min(sender.Maximum, receiver.Maximum):
 		return fmt.Errorf("the sender can use cluster versions %s and the receiver %s: replace the older build by one that supports version %d",
 			sender, receiver, needed)

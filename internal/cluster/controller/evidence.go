@@ -43,7 +43,7 @@ func (e *evidence) getLeaderView(shard *shardEntry) *wire.ShardReplication {
 
 // canGrant reports whether node has answered, and has not ruled itself out.
 func (e *evidence) canGrant(node keyspace.NodeID) bool {
-	return e == nil || e.answers[node].GetCanGrant() || e.answers[node].GetIsUnsupported()
+	return e == nil || e.answers[node].GetCanGrant()
 }
 
 // hasSilentVoter reports whether node receives no frames from another voter of the shard. Those two cannot elect a leader together.
@@ -51,17 +51,12 @@ func (e *evidence) hasSilentVoter(node keyspace.NodeID, descriptor *wire.Descrip
 	return slices.ContainsFunc(e.getAnswer(node).GetSilentNodeIds(), func(id uint64) bool { return descriptor.FindByNode(keyspace.NodeID(id)).IsVoter() })
 }
 
-// reliesOnReports reports whether the shard's last known leader cannot give its view.
-func (e *evidence) reliesOnReports(shard *shardEntry) bool {
-	return e == nil || e.answers[keyspace.NodeID(shard.route.LeaderNodeId)].GetIsUnsupported()
-}
-
 // findServingLeader returns the node that serves the shard, or 0. A leader that has not answered in time is judged by its reports.
 func (c *cluster) findServingLeader(shard *shardEntry, found *evidence, now time.Time) uint64 {
 	switch view, reported := found.getLeaderView(shard), shard.route.LeaderNodeId; {
 	case view != nil && !view.IsCeilingExhausted:
 		return view.Route.LeaderNodeId
-	case view == nil && c.isServing(shard, now) && (found.reliesOnReports(shard) || found.getAnswer(keyspace.NodeID(reported)) == nil):
+	case view == nil && c.isServing(shard, now) && found.getAnswer(keyspace.NodeID(reported)) == nil:
 		return reported
 	}
 	return 0
@@ -76,7 +71,7 @@ func (c *cluster) isVoterCounted(shard *shardEntry, node keyspace.NodeID, found 
 	if view := found.getLeaderView(shard); view != nil {
 		return view.IsCurrent(node)
 	}
-	return found.reliesOnReports(shard) && entry.report.ClockHealthy && !entry.report.CatchingUp && !entry.report.Metrics.GetLogStalled()
+	return found == nil && entry.report.ClockHealthy && !entry.report.CatchingUp && !entry.report.Metrics.GetLogStalled()
 }
 
 func (c *cluster) listLiveNodes(now time.Time) (nodes []keyspace.NodeID) {
@@ -108,8 +103,7 @@ func (c *cluster) mergeAnswers(found *evidence, nodes []keyspace.NodeID, answers
 	retried := map[keyspace.NodeID]bool{}
 	for index, shard := range c.shards {
 		descriptor := shard.route.Shard
-		isLeaderKnown := found.getLeaderView(shard) != nil || (found.reliesOnReports(shard) && c.isServing(shard, now))
-		if (!isLeaderKnown || c.shards.hasGapAfter(index)) && descriptor.HasQuorum(canGrant) {
+		if (found.getLeaderView(shard) == nil || c.shards.hasGapAfter(index)) && descriptor.HasQuorum(canGrant) {
 			for _, replica := range descriptor.Replicas {
 				if canGrant(replica) {
 					retried[replica.Node()] = true

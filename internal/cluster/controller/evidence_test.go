@@ -43,17 +43,6 @@ func TestLostVoterBeyondTheReplicationFactorIsMissing(t *testing.T) {
 	require.True(t, c.isUnderReplicated(shard, nil, startTime))
 }
 
-func TestShardsOfAnOlderBuildAreJudgedByReports(t *testing.T) {
-	plan := makePlan(t, 2, 1, 1, 1)
-	c, reports := loadPlan(plan, 1), makeReports(plan)
-	sendReports(t, c, startTime, reports...)
-	older := &wire.NodeReplication{IsUnsupported: true}
-	found := &evidence{answers: map[keyspace.NodeID]*wire.NodeReplication{1: older, 2: older, 3: older}}
-	requireShardCounts(t, c.buildStatus(found, startTime), 0, 0)
-	delete(found.answers, 3)
-	requireShardCounts(t, c.buildStatus(found, startTime), 0, 3)
-}
-
 func TestAnswerWithLongBoundsFitsAMessageAndCountsItsVoters(t *testing.T) {
 	plan := makePlan(t, 2, 1, 1, 1)
 	c := loadPlan(plan, 1)

@@ -61,8 +61,6 @@ func (s *session) handleRequest(ctx context.Context, request *wire.ControlReques
 		return &wire.ControlResponse{RebuiltShards: prepared.Shards}, s.prepareRebuild(ctx, prepared)
 	case *wire.ControlRequest_ReportBatch:
 		return &wire.ControlResponse{ReportBatch: s.applyReportBatch(ctx, operation.ReportBatch)}, nil
-	case *wire.ControlRequest_LegacyJoin, *wire.ControlRequest_LegacyReport, *wire.ControlRequest_LegacyReportBatch:
-		return nil, wire.InvalidArgumentf("%v", clusterversion.ErrLegacyPeer)
 	case *wire.ControlRequest_Upgrade:
 		return &wire.ControlResponse{}, s.startUpgrade(ctx, clusterversion.Version(operation.Upgrade.GetVersion()))
 	case *wire.ControlRequest_GetCatalogInfo:

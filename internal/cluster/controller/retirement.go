@@ -6,7 +6,6 @@ import (
 	"maps"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/base/clusterversion"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/cluster/reporting"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -55,7 +54,7 @@ func (p *placer) listEmptyLeavingNodes(now time.Time) (ids []keyspace.NodeID) {
 func (p *placer) findRetirementWait(entry *nodeEntry, now time.Time) string {
 	isLive := entry.isLive(now)
 	// A node releases a replica only after a flush, so one with a stalled disk cannot confirm.
-	if isLive && entry.getStallDuration() < reporting.LogStallTimeout && entry.node.Build.GetRange().Maximum >= clusterversion.Fenced {
+	if isLive && entry.getStallDuration() < reporting.LogStallTimeout {
 		if entry.report.VacatedVersion != entry.version {
 			return "waiting for the node to confirm that it is empty"
 		}

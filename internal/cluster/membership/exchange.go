@@ -101,7 +101,7 @@ func (m *Member) exchangeOnce(ctx context.Context, address string, request *wire
 	if err == nil {
 		err = m.validateAnnouncement(response)
 	} else if wire.CodeOf(err) == wire.Code_CODE_INVALID_ARGUMENT {
-		err = wire.InvalidArgumentf("the node at %s refused this node (%s): %s", address, wire.ErrorResponse(err).Message, incompatibilityHint)
+		err = wire.InvalidArgumentf("the node at %s refused this node: %s", address, wire.ErrorResponse(err).Message)
 		m.warn("another node refused this node", "error", err)
 	}
 	if err != nil {

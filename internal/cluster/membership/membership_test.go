@@ -299,9 +299,9 @@ func TestFailureInALargeClusterDoesNotConcentrateOnTheSeed(t *testing.T) {
 func TestInvalidAnnouncementIsRefused(t *testing.T) {
 	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
 		node := network.startCluster("a:1")[0]
-		sender := &wire.Node{Address: "b:1", DiskToken: "token"}
+		sender := &wire.Node{Address: "b:1", DiskToken: "token", Build: wire.DescribeBuild("")}
 		for expected, request := range map[string]*wire.Announcement{
-			"stop all nodes":         {MinimumVersion: 1, Sender: sender},
+			"stop all nodes":         {MinimumVersion: 1, Sender: &wire.Node{Address: "b:1", DiskToken: "token"}},
 			"supports version 99":    {MinimumVersion: 99, Sender: sender},
 			"no address":             {MinimumVersion: 2},
 			"above the limit of 512": {MinimumVersion: 2, Sender: sender, Nodes: []*wire.Node{{Address: strings.Repeat("x", 513), DiskToken: "token"}}},

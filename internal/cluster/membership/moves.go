@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/base/clusterversion"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/base/task"
 	"github.com/driftproof/driftproof/internal/replica/lease"
@@ -109,8 +108,8 @@ func (m *Member) verifyMove(ctx context.Context, claimed move) error {
 	if moved == nil {
 		return fmt.Errorf("no admissible run of node %d answers at %s", claimed.id, claimed.address)
 	}
-	if len(moved.PeerRecord.GetRuns()) == 0 && moved.Sender.Build.GetRange().Maximum >= clusterversion.Fenced {
-		return nil // It announces itself again once its store is open. An earlier build never sends its history.
+	if len(moved.PeerRecord.GetRuns()) == 0 {
+		return nil // It announces itself again once its store is open.
 	}
 	asked := append([]move{{claimed.id, oldAddress}}, m.listWitnessPeers(moved)...)
 	answers := make([]*wire.Announcement, len(asked))

@@ -5,9 +5,6 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// incompatibilityHint accompanies a peer's refusal, because that of a clusterversion.Legacy build names no remedy.
-const incompatibilityHint = "all builds must support the cluster's version; to leave version 1, stop all nodes, then start all with the later build"
-
 func (m *Member) getUsableVersions() clusterversion.Range {
 	return clusterversion.GetSupported().Restrict(m.config.Storage.GetClusterVersion())
 }

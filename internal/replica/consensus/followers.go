@@ -150,14 +150,6 @@ func (l *Leader) MeasureLag(member *wire.Replica) (entryCount uint64, isKnown bo
 	return appliedIndex - min(progress.Match, appliedIndex), progress.Match > 0 && progress.State != tracker.StateSnapshot
 }
 
-// HasUnmatchedMember reports whether a member, live or not, has acknowledged no entry in this term.
-func (l *Leader) HasUnmatchedMember() (isFound bool) {
-	l.member.raft.WithProgress(func(_ uint64, _ raft.ProgressType, progress tracker.Progress) {
-		isFound = isFound || progress.Match == 0
-	})
-	return isFound
-}
-
 // syncFollowers sends a heartbeat and a binding to each live follower that lacks one, or that
 // lags without progress. Once all have confirmed the last commit, the shard sends nothing.
 func (l *Leader) syncFollowers() {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/driftproof/driftproof/internal/base/clusterversion"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/replica/consensus"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -55,9 +54,6 @@ func (r *reshaper) planReshape(call *Call) (reshape *wire.Reshape, problem strin
 	case request.Operation == wire.Operation_OPERATION_MERGE:
 		right := r.host.FindDescriptor(keyspace.ShardID(request.OtherShardId))
 		reshape.Merge, problem = &wire.Merge{Partner: right}, r.findMergeProblem(right)
-	case r.leader.HasUnmatchedMember() && !r.config.VersionGate.IsActive(clusterversion.Fenced):
-		// An earlier build ignores SnapshotHeader.RequiredShardId, so a member without state could get the right half first.
-		problem = "a member has not acknowledged an entry of this leader, and may have no state"
 	default:
 		key := keyspace.MakeKey(call.tenant(), request.Key)
 		reshape.Created = reshape.Shard.CloneVT()

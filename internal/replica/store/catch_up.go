@@ -6,7 +6,6 @@ import (
 
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/replica/shard"
-	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // catchUpRetryInterval separates two rounds of requests to the leaders.
@@ -50,7 +49,7 @@ func (s *Store) isVoter(status *shard.Status) bool {
 // confirmVoters adds the shards in which this node is current to wasCurrent. It reports whether that now has every shard with a voter
 // here. The peers name those of which the node has no replica yet, such as one that split off while it was down.
 func (s *Store) confirmVoters(wasCurrent map[keyspace.ShardID]bool) bool {
-	nodes, results := s.getPeerReplications(s.ctx)
+	results := s.getPeerReplications(s.ctx)
 	var required []keyspace.ShardID
 	for _, result := range results {
 		for _, led := range result.GetLedShards() {
@@ -63,15 +62,8 @@ func (s *Store) confirmVoters(wasCurrent map[keyspace.ShardID]bool) bool {
 	}
 	for _, replica := range s.registry.list() {
 		if status := replica.Status(); s.isVoter(status) {
-			id := status.Descriptor.ID()
-			required, wasCurrent[id] = append(required, id), wasCurrent[id] || isUnsupportedBy(status.Leader, nodes, results)
+			required = append(required, status.Descriptor.ID())
 		}
 	}
 	return !slices.ContainsFunc(required, func(id keyspace.ShardID) bool { return !wasCurrent[id] })
-}
-
-// isUnsupportedBy reports whether node runs a build of cluster version 2. Its followers have only their own view.
-func isUnsupportedBy(node keyspace.NodeID, nodes []keyspace.NodeID, results []*wire.NodeReplication) bool {
-	index := slices.Index(nodes, node)
-	return index >= 0 && results[index].GetIsUnsupported()
 }

@@ -34,7 +34,7 @@ func (s *Store) isStillNeeded(replica *shard.Replica) bool {
 // isNeededForMajority reports whether some shard has a majority with this node, and its other voters can become a current one but are not yet.
 // Nodes that stop together do not count each other, so none of them waits.
 func (s *Store) isNeededForMajority(ctx context.Context) bool {
-	nodes, results := s.getPeerReplications(ctx)
+	results := s.getPeerReplications(ctx)
 	led, peers := wire.LedShards{}, s.peers.Snapshot()
 	for _, result := range results {
 		led.Add(result)
@@ -50,7 +50,7 @@ func (s *Store) isNeededForMajority(ctx context.Context) bool {
 	return slices.ContainsFunc(s.registry.list(), func(replica *shard.Replica) bool {
 		status := replica.Status()
 		isCurrent := func(member *wire.Replica) bool {
-			return isRunning(member) && (led[status.Descriptor.ID()].IsCurrent(member.Node()) || isUnsupportedBy(status.Leader, nodes, results))
+			return isRunning(member) && led[status.Descriptor.ID()].IsCurrent(member.Node())
 		}
 		return status.IsActive && s.isVoter(status) &&
 			status.Descriptor.HasQuorum(isSelfOrRunning) && status.Descriptor.HasQuorum(canReturn) && !status.Descriptor.HasQuorum(isCurrent)

@@ -181,3 +181,7 @@ func (f *storeFixture) Read() hlc.Reading {
 func (f *storeFixture) SendUrgent(keyspace.NodeID, []byte) {}
 func (f *storeFixture) IsLost(keyspace.NodeID) bool        { return false }
 func (f *storeFixture) IsUnreplicated() bool               { return false }
+
+func (*storeFixture) Call(context.Context, keyspace.NodeID, []byte) ([]byte, error) {
+	return nil, wire.Errorf(wire.Code_CODE_UNAVAILABLE, "the node is starting or stopping")
+}

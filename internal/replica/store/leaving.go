@@ -24,13 +24,10 @@ func (l leavingState) checkSnapshot(descriptor *wire.Descriptor) error {
 }
 
 // SetLeaving takes the mode of one version of the node's record. A leaving node refuses the snapshots of learners.
-// recordVersion is 0 from a controller of cluster version 2, which would not announce the cancellation of a decommission.
 func (s *Store) SetLeaving(recordVersion uint64, isLeaving bool) {
 	s.claims.mutex.Lock()
 	defer s.claims.mutex.Unlock()
-	if recordVersion == 0 {
-		s.claims.leaving.node = 0
-	} else if recordVersion >= s.claims.leaving.recordVersion {
+	if recordVersion >= s.claims.leaving.recordVersion {
 		s.claims.leaving = leavingState{recordVersion: recordVersion}
 		if isLeaving {
 			s.claims.leaving.node = s.config.Node

@@ -8,11 +8,11 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-func TestLeavingStateEndsUnderAControllerWithoutRecordVersions(t *testing.T) {
+func TestLeavingStateFollowsTheNewestRecord(t *testing.T) {
 	s := &Store{config: Config{Node: 1}}
 	descriptor := &wire.Descriptor{Replicas: []*wire.Replica{{NodeId: 1, Role: wire.Role_ROLE_LEARNER}}}
-	s.SetLeaving(5, true)
-	s.SetLeaving(0, false)
+	s.SetLeaving(2, true)
+	s.SetLeaving(3, false)
 	require.NoError(t, s.claims.leaving.checkSnapshot(descriptor))
 	require.Zero(t, s.GetVacatedVersion())
 

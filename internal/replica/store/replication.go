@@ -7,7 +7,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/base/keyspace"
@@ -25,8 +24,6 @@ const (
 	maxGrantLag = diskStallTimeout
 	// minHeadroom is the lowest headroom that is reported.
 	minHeadroom = -time.Minute
-	// unknownCallMessage is in the error with which a build of cluster version 2 answers a frameReplication.
-	unknownCallMessage = "is not a snapshot part"
 )
 
 // GetReplication returns node's view of the shards that it leads, taken after the call began. node may be this one.
@@ -39,9 +36,7 @@ func (s *Store) GetReplication(ctx context.Context, node, voter keyspace.NodeID)
 	}
 	body := wire.Marshal(&wire.ReplicationRequest{VoterNodeId: uint64(voter)})
 	payload, err := s.config.Network.Call(ctx, node, append(s.newFrame(frameReplication, len(body)), body...))
-	if err != nil && strings.Contains(err.Error(), unknownCallMessage) {
-		return &wire.NodeReplication{IsUnsupported: true}, nil
-	} else if err != nil {
+	if err != nil {
 		return nil, err
 	}
 	result := &wire.NodeReplication{}
@@ -65,15 +60,15 @@ func (s *Store) answerReplicationRequest(ctx context.Context, body []byte) ([]by
 }
 
 // getPeerReplications asks this node and its live peers about the shards with a voter here. The result for a node that does not answer is nil.
-func (s *Store) getPeerReplications(ctx context.Context) (nodes []keyspace.NodeID, results []*wire.NodeReplication) {
+func (s *Store) getPeerReplications(ctx context.Context) []*wire.NodeReplication {
 	peers := s.peers.Snapshot()
-	nodes = slices.DeleteFunc(slices.Clone(s.registry.getPeerNodes()), func(node keyspace.NodeID) bool { return !peers.GetPeer(node).IsAlive() })
+	nodes := slices.DeleteFunc(slices.Clone(s.registry.getPeerNodes()), func(node keyspace.NodeID) bool { return !peers.GetPeer(node).IsAlive() })
 	nodes = append(nodes, s.config.Node)
-	results = make([]*wire.NodeReplication, len(nodes))
+	results := make([]*wire.NodeReplication, len(nodes))
 	task.RunParallel(s.config.Runtime, len(nodes), len(nodes), func(index int) {
 		results[index], _ = s.GetReplication(ctx, nodes[index], s.config.Node) // The voters of a node that does not answer are not current.
 	})
-	return nodes, results
+	return results
 }
 
 // HasLease reports whether this node leads the shard in term, and no other can have become its leader before the call.

@@ -13,19 +13,13 @@ import (
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 )
 
-// Only a build of clusterversion.Legacy reads legacyHeader. Its refusal quotes 64 characters of the value, which therefore names the remedy.
-const (
-	legacyHeader      = "driftproof-protocol-version"
-	legacyHeaderValue = "2 or later: stop all nodes, then start all with the later build"
-)
-
 const (
 	// versionsHeader has the clusterversion.Range that the sender can still use.
 	versionsHeader = "driftproof-cluster-versions"
 	clusterHeader  = "driftproof-cluster-id"
 	senderHeader   = "driftproof-sender"
 	receiverHeader = "driftproof-receiver"
-	// addressHeader has the sender's advertised address. A build below clusterversion.Fenced omits it.
+	// addressHeader has the sender's advertised address.
 	addressHeader = "driftproof-sender-address"
 	// urgentHeader marks the stream of SendUrgent.
 	urgentHeader = "driftproof-urgent"
@@ -36,7 +30,6 @@ func formatNodeID(node keyspace.NodeID) string { return strconv.FormatUint(uint6
 // attachIdentity returns a context whose RPCs and streams only node `to` of this cluster accepts.
 func (t *Transport) attachIdentity(ctx context.Context, to keyspace.NodeID) context.Context {
 	return metadata.AppendToOutgoingContext(ctx,
-		legacyHeader, legacyHeaderValue,
 		versionsHeader, t.getUsableVersions().String(),
 		clusterHeader, t.config.ClusterID,
 		senderHeader, formatNodeID(t.config.Self),
@@ -64,10 +57,8 @@ func (t *Transport) checkIdentity(ctx context.Context) (keyspace.NodeID, error) 
 	if err != nil || from == 0 {
 		return 0, status.Errorf(codes.FailedPrecondition, "sender %.64q is not a positive node ID", getHeader(senderHeader))
 	}
-	if address := getHeader(addressHeader); address != "" {
-		if err := t.config.CheckAddress(keyspace.NodeID(from), address); err != nil {
-			return 0, status.Error(codes.FailedPrecondition, err.Error())
-		}
+	if err := t.config.CheckAddress(keyspace.NodeID(from), getHeader(addressHeader)); err != nil {
+		return 0, status.Error(codes.FailedPrecondition, err.Error())
 	}
 	return keyspace.NodeID(from), nil
 }
@@ -81,7 +72,7 @@ func (t *Transport) getUsableVersions() clusterversion.Range {
 
 func (t *Transport) checkVersions(header string) error {
 	if header == "" {
-		return clusterversion.ErrLegacyPeer
+		return clusterversion.ErrOutdatedPeer
 	}
 	sender, err := clusterversion.ParseRange(header)
 	if err != nil {

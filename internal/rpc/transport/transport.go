@@ -45,7 +45,7 @@ type Config struct {
 	VersionGate clusterversion.Gate
 	// ResolveAddress returns a node's current address. It is called for each new stream and each call.
 	ResolveAddress func(keyspace.NodeID) (string, bool)
-	// Address is this node's advertised address, which its peers pass to their CheckAddress unless it is empty.
+	// Address is this node's advertised address, which its peers pass to their CheckAddress.
 	Address string
 	// CheckAddress returns an error to refuse the streams and calls of a process that has a node's ID at address (S10).
 	CheckAddress func(node keyspace.NodeID, address string) error

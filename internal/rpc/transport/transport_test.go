@@ -52,6 +52,7 @@ func startNode(t testing.TB, config Config) *testNode {
 	require.NoError(t, err)
 	node := &testNode{Listener: listener, frames: make(chan []byte)}
 	config.Handler, config.Logger = node, slog.New(slog.DiscardHandler)
+	config.CheckAddress = func(keyspace.NodeID, string) error { return nil }
 	config.ResolveAddress = func(keyspace.NodeID) (string, bool) {
 		address, ok := node.peerAddress.Load().(string)
 		return address, ok
@@ -283,7 +284,8 @@ func TestMismatchedIdentityIsRefused(t *testing.T) {
 func TestMalformedIdentityIsRefused(t *testing.T) {
 	node := startNode(t, Config{Self: 2, ClusterID: "x"})
 	for expectedMessage, headers := range map[string][]string{
-		`stop all nodes`: {legacyHeader, "1", senderHeader, "1"},
+		`stop all nodes`:                               {senderHeader, "1"},
+		`a build without cluster version 3`:            {versionsHeader, "2-2", senderHeader, "1"},
 		`the sender can use cluster versions 98-99`:    {versionsHeader, "98-99", senderHeader, "1"},
 		`cluster versions "2-3x" do not have the form`: {versionsHeader, "2-3x", senderHeader, "1"},
 		`sender "one" is not a positive node ID`:       {versionsHeader, "2-99", senderHeader, "one"},

@@ -71,14 +71,11 @@ var controlAccess = map[protoreflect.Name]Access{
 	"restore":            AccessAdmin,
 	"change_settings":    AccessAdmin,
 
-	"join":                AccessNode,
-	"report":              AccessNode,
-	"report_batch":        AccessNode,
-	"legacy_join":         AccessNode,
-	"legacy_report":       AccessNode,
-	"legacy_report_batch": AccessNode,
-	"checkpoint":          AccessNode,
-	"prepare_rebuild":     AccessNode,
+	"join":            AccessNode,
+	"report":          AccessNode,
+	"report_batch":    AccessNode,
+	"checkpoint":      AccessNode,
+	"prepare_rebuild": AccessNode,
 }
 
 // fieldRule requires access of a request that sets the field with name, beside the access of its operation.
