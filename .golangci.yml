@@ -74,6 +74,7 @@ linters:
           files: ["!$test", "**/internal/replica/shard/*.go", "**/internal/replica/lease/*.go", "**/internal/replica/consensus/*.go", "**/internal/replica/store/*.go"]
           deny: *module
           allow:
+            - github.com/driftproof/driftproof/internal/admission
             - github.com/driftproof/driftproof/internal/base/clusterversion
             - github.com/driftproof/driftproof/internal/base/hlc
             - github.com/driftproof/driftproof/internal/base/keyspace

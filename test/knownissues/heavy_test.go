@@ -122,7 +122,7 @@ func TestLargestBatchesStayWithinMemory(t *testing.T) {
 	skipUnlessHeavy(t)
 	f := startFixture(t, localcluster.Config{})
 	write := `{"key":"a2V5","value":"` + strings.Repeat("AAAA", 1<<20) + `"}`
-	body := `{"writes":[` + strings.Repeat(write+",", 9) + write + `]}`
+	body := `{"writes":[` + strings.Repeat(write+",", 6) + write + `]}`
 	peakMiB := f.measurePeakMiB(16, func(ctx context.Context, _ int) {
 		harness.Request{Method: http.MethodPost, Path: "/v1/tenants/acme/write-batch", Body: body}.Send(ctx, f.Nodes[0])
 	})

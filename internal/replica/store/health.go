@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/admission"
 	"github.com/driftproof/driftproof/internal/base/hlc"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/cluster/health"
@@ -66,8 +67,8 @@ func (s *Store) tickHealth(now hlc.Reading, interval time.Duration) {
 	sample.Utilization = float64(processTime-h.processTime) / float64(now.Monotonic-h.updatedAt)
 	h.updatedAt, h.processTime = now.Monotonic, processTime
 	sample.Scheduling, sample.OwnWork = h.scheduling.GetDelays(now.Monotonic)
-	if s.admission.wasOverloaded(now.Monotonic) {
-		sample.Queue = burstTimeout
+	if s.wasOverloaded(now.Monotonic) {
+		sample.Queue = admission.BurstTimeout
 	}
 	sample.Loss = s.measureLoss(len(sample.Peers), now.Monotonic)
 	previous, status := h.getStatus(), h.monitor.Update(sample, now.Monotonic)

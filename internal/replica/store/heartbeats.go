@@ -109,7 +109,7 @@ func (h *heartbeats) makeHeartbeat(to keyspace.NodeID, kind heartbeatKind) *wire
 	s.ticker.recordHeartbeat(heartbeat.IsBusy, now.Monotonic)
 	heartbeat.IsReply, heartbeat.WantsReply = kind == heartbeatReply, kind == heartbeatRequest
 	heartbeat.IsDraining = s.isDraining.Load()
-	heartbeat.IsCatchingUp, heartbeat.IsOverloaded = !s.hasCaughtUp.Load(), s.admission.wasOverloaded(now.Monotonic)
+	heartbeat.IsCatchingUp, heartbeat.IsOverloaded = !s.hasCaughtUp.Load(), s.wasOverloaded(now.Monotonic)
 	syncLatency := s.syncer.getLatency(now)
 	heartbeat.SyncLatency, heartbeat.DiskSlow, heartbeat.DiskFull = int64(syncLatency), syncLatency > lease.MaxFastSyncLatency, s.config.Space.IsFull()
 	status := s.health.getStatus()

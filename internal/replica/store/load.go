@@ -3,10 +3,20 @@ package store
 import (
 	"sync/atomic"
 	"time"
+
+	"github.com/driftproof/driftproof/internal/admission"
+	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// loadInterval is the time between two calls of reactToLoad.
-const loadInterval = 100 * time.Millisecond
+const (
+	defaultAdmissionBytes = 256 << 20
+	// loadInterval is the time between two calls of reactToLoad.
+	loadInterval = admission.Interval
+	// A node is saturated once its queue has mostly exceeded saturatedQueueLength a worker for saturationSampleCount samples.
+	saturatedQueueLength, saturationSampleCount = 256, 5
+	// Peers offer a node no leadership until overloadReportTimeout after an overload, which pauses whenever clients back off.
+	overloadReportTimeout = 5 * time.Second
+)
 
 // Batcher spaces the cycles of a busy node's workers. It has the methods of pacing.Batcher.
 type Batcher interface {
@@ -20,6 +30,8 @@ type writeLoad struct {
 	writeCount atomic.Int64
 	// These belong to sampleWriteLoad. syncLatency is a moving average that one sync raises by at most an eighth.
 	sampledAt, syncLatency time.Duration
+	// saturationScore belongs to sampleSaturation; 0 <= saturationScore < 2*saturationSampleCount.
+	saturationScore int
 }
 
 // sampleWriteLoad returns the writes a second since its last call, and the duration of a round trip and a sync.
@@ -35,13 +47,31 @@ func (s *Store) sampleWriteLoad(now time.Duration) (writeRate float64, commitLat
 	return writeRate, s.peers.Snapshot().RoundTrip + l.syncLatency
 }
 
-// reactToLoad passes the last interval's load to the engine, the Batcher and the fair queue.
+// reactToLoad passes the last interval's load to the engine, the Batcher and the scheduler.
 func (s *Store) reactToLoad() {
 	now := s.config.Clock.Read().Monotonic
-	s.config.Engine.SetSaturated(s.admission.sampleSaturation(len(s.workers), now))
+	s.config.Engine.SetSaturated(s.sampleSaturation(now))
 	if s.config.Batcher != nil {
 		s.config.Batcher.SetLoad(s.sampleWriteLoad(now))
 	}
-	s.fairQueue.refuseExpired(now)
-	s.startCalls(s.fairQueue.adjustWindow(s.admission.getLargestTenantBytes(), time.Duration(s.syncer.lastLatency.Load())))
+	started, expired := s.scheduler.EndInterval(now, time.Duration(s.syncer.lastLatency.Load()))
+	s.startCalls(started)
+	for _, call := range expired {
+		call.Finish(wire.Refusef(wire.Code_CODE_OVERLOADED,
+			"tenant %d exceeds its share of the node, and the request waited behind its others until the deadline", call.Request.TenantId))
+	}
+}
+
+func (s *Store) sampleSaturation(now time.Duration) (isSaturated bool) {
+	l := &s.writeLoad
+	if s.scheduler.CountRequests() >= int64(saturatedQueueLength*len(s.workers)) {
+		l.saturationScore = min(l.saturationScore+1, 2*saturationSampleCount-1)
+	} else {
+		l.saturationScore = max(l.saturationScore-1, 0)
+	}
+	return l.saturationScore >= saturationSampleCount || s.scheduler.WasOverloaded(now)
+}
+
+func (s *Store) wasOverloaded(now time.Duration) bool {
+	return s.scheduler.WasOverloaded(now - overloadReportTimeout)
 }

@@ -2,9 +2,12 @@ package store
 
 import (
 	"cmp"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -39,7 +42,7 @@ func (l *rateLimiter) refundBatch(request *wire.Request) {
 	}
 	bucket.mutex.Lock()
 	defer bucket.mutex.Unlock()
-	bucket.tokens = min(bucket.tokens+float64(itemCount), max(bucket.rate, 1))
+	bucket.limiter.ReserveN(bucket.usedAt, -int(itemCount)*tokensPerOperation)
 	// TakeTenantCounts may have taken the batch's count already.
 	bucket.requestCount.Add(max(bucket.requestCount.Swap(0), itemCount) - itemCount)
 }
@@ -48,50 +51,64 @@ func (l *rateLimiter) refundBatch(request *wire.Request) {
 // other requests cannot starve a backup of the cluster.
 const reservedScanInterval = time.Second
 
-// tokenBucket admits rate operations a second, and bursts of one second's worth.
+// tokensPerOperation lets a reserved scan take a part of an operation from a small share.
+const tokensPerOperation = 1000
+
+// tokenBucket admits a rate of operations, and bursts of one second's worth.
 type tokenBucket struct {
-	mutex                 sync.Mutex
-	rate, tokens          float64
-	refilledAt, scannedAt time.Duration
+	mutex   sync.Mutex
+	limiter *rate.Limiter
+	// usedAt never decreases. It and scannedAt are the zero time plus the monotonic clock.
+	usedAt, scannedAt time.Time
 	// requestCount counts the operations, admitted or not, since TakeTenantCounts.
 	requestCount atomic.Uint64
 }
 
-// take leaves tokens negative if request's operations exceed it, so that a batch above one second's worth can pass.
-func (b *tokenBucket) take(request *wire.Request, now time.Duration) *wire.Response {
+func (b *tokenBucket) setRate(operationsPerSecond float64) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	limit, burst := rate.Limit(operationsPerSecond*tokensPerOperation), int(min(max(operationsPerSecond, 1), math.MaxInt32)*tokensPerOperation)
+	if b.limiter == nil {
+		b.limiter = rate.NewLimiter(limit, burst)
+	}
+	b.limiter.SetLimitAt(b.usedAt, limit)
+	b.limiter.SetBurstAt(b.usedAt, burst)
+}
+
+// take leaves a deficit if request's operations exceed the tokens, so that a batch above one second's worth can pass.
+func (b *tokenBucket) take(request *wire.Request, monotonicTime time.Duration) *wire.Response {
 	operationCount, isScan := max(len(request.Steps), 1), request.Operation == wire.Operation_OPERATION_SCAN
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.requestCount.Add(uint64(operationCount))
-	if now > b.refilledAt {
-		b.tokens, b.refilledAt = min(b.tokens+b.rate*(now-b.refilledAt).Seconds(), max(b.rate, 1)), now
+	if now := (time.Time{}).Add(monotonicTime); now.After(b.usedAt) {
+		b.usedAt = now
 	}
 	switch {
-	case b.tokens >= 1:
-		b.tokens -= float64(operationCount)
-	case isScan && now-b.scannedAt >= reservedScanInterval:
+	case b.limiter.AllowN(b.usedAt, tokensPerOperation):
+		for range operationCount - 1 { // One reservation cannot exceed the burst.
+			b.limiter.ReserveN(b.usedAt, tokensPerOperation)
+		}
+	case isScan && b.usedAt.Sub(b.scannedAt) >= reservedScanInterval:
 		// Reserved scans take at most half of the refill, so a deficit still ends.
-		b.tokens -= min(1, b.rate*reservedScanInterval.Seconds()/2)
+		b.limiter.ReserveN(b.usedAt, int(min(tokensPerOperation, float64(b.limiter.Limit())*reservedScanInterval.Seconds()/2)))
 	default:
 		return wire.Refusef(wire.Code_CODE_OVERLOADED,
-			"the tenant is over its rate limit, of which this node admits %.4g operations a second", b.rate)
+			"the tenant is over its rate limit, of which this node admits %.4g operations a second", b.limiter.Limit()/tokensPerOperation)
 	}
 	if isScan {
-		b.scannedAt = now
+		b.scannedAt = b.usedAt
 	}
 	return nil
 }
 
 // SetTenantLimits replaces the operations a second that this node admits for each tenant. An absent tenant is unlimited.
 func (s *Store) SetTenantLimits(rates map[keyspace.TenantID]float64) {
-	limiter := &s.admission.rateLimiter
+	limiter := &s.rateLimiter
 	buckets := make(map[keyspace.TenantID]*tokenBucket, len(rates))
-	for tenant, rate := range rates {
-		bucket := cmp.Or(limiter.getBuckets()[tenant], &tokenBucket{tokens: max(rate, 1)})
-		bucket.mutex.Lock()
-		bucket.rate = rate
-		bucket.mutex.Unlock()
-		buckets[tenant] = bucket
+	for tenant, operationsPerSecond := range rates {
+		buckets[tenant] = cmp.Or(limiter.getBuckets()[tenant], &tokenBucket{})
+		buckets[tenant].setRate(operationsPerSecond)
 	}
 	limiter.buckets.Store(&buckets)
 }
@@ -99,7 +116,7 @@ func (s *Store) SetTenantLimits(rates map[keyspace.TenantID]float64) {
 // TakeTenantCounts returns the operations of each limited tenant since the last call, admitted or not. It omits counts of 0.
 func (s *Store) TakeTenantCounts() map[keyspace.TenantID]uint64 {
 	counts := map[keyspace.TenantID]uint64{}
-	for tenant, bucket := range s.admission.rateLimiter.getBuckets() {
+	for tenant, bucket := range s.rateLimiter.getBuckets() {
 		if count := bucket.requestCount.Swap(0); count > 0 {
 			counts[tenant] = count
 		}

@@ -17,7 +17,7 @@ func TestRateLimitCountsEachItemOfABatch(t *testing.T) {
 	batch := &wire.Request{Operation: wire.Operation_OPERATION_ATOMIC_BATCH, TenantId: tenant, Steps: make([]*wire.TransactionStep, itemCount)}
 	admittedCount := 0
 	for index := range attemptCount {
-		if s.admission.rateLimiter.takeToken(batch, time.Duration(index)*interval) == nil {
+		if s.rateLimiter.takeToken(batch, time.Duration(index)*interval) == nil {
 			admittedCount += itemCount
 		}
 	}
@@ -30,7 +30,7 @@ func TestDeficitOfABatchDoesNotStarveScans(t *testing.T) {
 	for _, rate := range []float64{0.01, 10} {
 		s := &Store{}
 		s.SetTenantLimits(map[keyspace.TenantID]float64{tenant: rate})
-		limiter := &s.admission.rateLimiter
+		limiter := &s.rateLimiter
 		require.Nil(t, limiter.takeToken(&wire.Request{Operation: wire.Operation_OPERATION_ATOMIC_BATCH, TenantId: tenant, Steps: make([]*wire.TransactionStep, itemCount)}, 0))
 		scanCount := 0
 		for now := time.Duration(0); now <= secondCount*time.Second; now += 20 * time.Millisecond {
@@ -49,10 +49,10 @@ func TestRedirectedBatchIsNotCharged(t *testing.T) {
 		batch := &wire.Request{Operation: wire.Operation_OPERATION_ATOMIC_BATCH, TenantId: 1, Steps: make([]*wire.TransactionStep, 1000)}
 		for _, code := range []wire.Code{wire.Code_CODE_REDIRECT, wire.Code_CODE_STALE_ATTEMPT, wire.Code_CODE_CONDITION_FAILED} {
 			require.Empty(f, f.store.TakeTenantCounts())
-			require.Nil(f, f.store.admission.rateLimiter.takeToken(batch, 0))
-			f.store.recordResponse(batch, &wire.Response{Code: code}, time.Now())
+			require.Nil(f, f.store.rateLimiter.takeToken(batch, 0))
+			f.store.recordResponse(batch, &wire.Response{Code: code}, 0)
 		}
-		require.NotNil(f, f.store.admission.rateLimiter.takeToken(batch, 0))
+		require.NotNil(f, f.store.rateLimiter.takeToken(batch, 0))
 	})
 }
 

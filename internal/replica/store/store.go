@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/admission"
 	"github.com/driftproof/driftproof/internal/base/clusterversion"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/base/task"
@@ -125,8 +126,8 @@ type Store struct {
 	receiver      snapshotReceiver
 	backlogs      backlogScheduler
 	spaceGuard    spaceGuard
-	admission     admission
-	fairQueue     fairQueue
+	scheduler     *admission.Scheduler[*shard.Call]
+	rateLimiter   rateLimiter
 	writeLoad     writeLoad
 	safePoints    safePoints
 	counters      counters
@@ -159,6 +160,7 @@ func Open(config Config) (*Store, error) {
 		startSequence: config.Log.SyncedSequence(),
 		startedAt:     config.Clock.Read().Monotonic,
 		tasks:         task.NewGroup(config.Runtime),
+		scheduler:     admission.NewScheduler[*shard.Call](cmp.Or(config.AdmissionBytes, defaultAdmissionBytes), config.WorkerCount),
 	}
 	tombstones, err := config.Engine.LoadTombstones()
 	if err != nil {

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/admission"
+	"github.com/driftproof/driftproof/internal/base/hlc"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/replica/shard"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -16,55 +18,62 @@ func (s *Store) Submit(requests []*wire.Request, respond func(*wire.Response)) {
 	reading := s.config.Clock.Read()
 	now, startedAt := reading.Monotonic, s.config.Runtime.Now()
 	finish := func(call *shard.Call, response *wire.Response) {
-		if response.Code == wire.Code_CODE_OVERLOADED {
-			s.counters.overloadedRequests.Add(1)
-		}
-		s.recordResponse(call.Request, response, startedAt)
-		s.admission.release(call.Request)
+		latency := s.config.Runtime.Now().Sub(startedAt)
+		s.recordResponse(call.Request, response, latency)
+		s.startCalls(s.scheduler.Finish(call.Request, response, latency))
 		respond(response)
 	}
 	calls := make([]shard.Call, len(requests))
-	admitted := make([]*shard.Call, 0, len(requests))
-	var queued []*shard.Call
+	started := make([]*shard.Call, 0, len(requests))
 	for index, request := range requests {
 		call := &calls[index]
 		*call = shard.Call{Request: request, Deadline: now + cmp.Or(request.GetTimeout(), wire.DefaultTimeout), Respond: finish}
-		switch refusal, err := s.admit(request, now), validateRequest(request); {
-		case err != nil:
-			call.Finish(wire.ErrorResponse(err))
-		case s.isWorkerStalled(request, reading): // Unlike CODE_OVERLOADED, this sends the caller to another replica.
-			call.Finish(wire.Refusef(wire.Code_CODE_UNAVAILABLE, "the node's worker for shard %d has stalled for over %v", request.ShardId, workerStallTimeout))
-		case refusal != nil && s.lacksVerifiedMajority(request, reading): // The requests that wait for the clocks fill the queue.
-			call.Finish(wire.Refusef(wire.Code_CODE_CLOCK_SKEW, "most live voters of shard %d have a clock that the cluster has not verified", request.ShardId))
-		case refusal != nil:
-			call.Finish(refusal)
-		case s.fairQueue.isLimiting() && request.IsSheddable() && !s.admission.isLightTenant(request):
-			queued = append(queued, call)
-		default:
-			admitted = append(admitted, call)
+		if isStarted, refusal := s.admitCall(call, reading); isStarted {
+			started = append(started, call)
+		} else if refusal != nil {
+			s.recordResponse(request, refusal, 0)
+			respond(refusal.WithID(request.Id))
 		}
 	}
-	s.startCalls(admitted)
-	if len(queued) > 0 {
-		s.fairQueue.enqueue(queued, s.startCalls)
-	}
+	s.startCalls(started)
 }
 
-func (s *Store) recordResponse(request *wire.Request, response *wire.Response, startedAt time.Time) {
+// admitCall refuses a call before any work is spent on it. It returns neither result if the scheduler has queued the call.
+func (s *Store) admitCall(call *shard.Call, reading hlc.Reading) (isStarted bool, refusal *wire.Response) {
+	request := call.Request
+	if err := validateRequest(request); err != nil {
+		return false, wire.ErrorResponse(err)
+	}
+	if s.isWorkerStalled(request, reading) { // Unlike CODE_OVERLOADED, this sends the caller to another replica.
+		return false, wire.Refusef(wire.Code_CODE_UNAVAILABLE, "the node's worker for shard %d has stalled for over %v", request.ShardId, workerStallTimeout)
+	}
+	if refusal = s.rateLimiter.takeToken(request, reading.Monotonic); refusal == nil {
+		if verdict := s.scheduler.Admit(call, request, reading.Monotonic, call.Deadline); verdict != admission.Refused {
+			return verdict == admission.Started, nil
+		}
+		s.rateLimiter.refundBatch(request)
+		refusal = &wire.Response{Code: wire.Code_CODE_OVERLOADED, Message: "the shard's node has more requests in progress than it can serve; retry with backoff"}
+	}
+	if s.lacksVerifiedMajority(request, reading) { // The requests that wait for the clocks fill the queue.
+		return false, wire.Refusef(wire.Code_CODE_CLOCK_SKEW, "most live voters of shard %d have a clock that the cluster has not verified", request.ShardId)
+	}
+	return false, refusal
+}
+
+func (s *Store) recordResponse(request *wire.Request, response *wire.Response, latency time.Duration) {
+	if response.Code == wire.Code_CODE_OVERLOADED {
+		s.counters.overloadedRequests.Add(1)
+	}
 	if response.Code == wire.Code_CODE_REDIRECT || response.Code == wire.Code_CODE_STALE_ATTEMPT {
-		s.admission.rateLimiter.refundBatch(request)
+		s.rateLimiter.refundBatch(request)
 	}
 	if response.Code == wire.Code_CODE_REDIRECT || response.Code == wire.Code_CODE_OVERLOADED {
 		return
 	}
-	latency := s.config.Runtime.Now().Sub(startedAt)
 	if request.Operation == wire.Operation_OPERATION_GET {
 		s.counters.readLatency.record(latency)
 	} else if request.IsWrite() {
 		s.counters.writeLatency.record(latency)
-	}
-	if response.Code == wire.Code_CODE_OK {
-		s.fairQueue.recordSuccess(request, response, s.admission.isLightTenant(request), latency)
 	}
 }
 

@@ -94,7 +94,7 @@ func TestHandshakesOfALargeFleetAreLimited(t *testing.T) {
 
 func TestFirstRequestWaitsAboveTheRateOfItsOwner(t *testing.T) {
 	f := startFixture(t, 4)
-	f.handshakes.interval = time.Hour // One handshake exceeds both bursts.
+	f.handshakes.admitHourly() // One handshake exceeds both bursts.
 	for _, minDelay := range []time.Duration{0, maxOwnerDelay, maxOwnerDelay} {
 		connection := f.acceptConnection()
 		require.NoError(t, connection.AwaitHandshake())

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 const (
@@ -32,10 +34,9 @@ var errHandshakeRate = errors.New("the node has reached its rate limit for TLS h
 // and the classes alternate, so no number of other hosts delays one that has authenticated as a peer.
 type handshakeLimiter struct {
 	interval time.Duration
+	tokens   *rate.Limiter
 
 	mutex sync.Mutex
-	// dueAt is when the rate covers all admitted handshakes.
-	dueAt time.Time
 	// turns has the values of queues, by the class of their hosts, the next one first.
 	turns     [ClassCount][]*hostQueue
 	lastClass Class
@@ -75,10 +76,16 @@ type hostQueue struct {
 }
 
 func newHandshakeLimiter(coreCount int) *handshakeLimiter {
+	interval := time.Second / time.Duration(handshakesPerCore*coreCount)
 	return &handshakeLimiter{
-		interval: time.Second / time.Duration(handshakesPerCore*coreCount), queues: map[netip.Addr]*hostQueue{}, hosts: map[netip.Addr]hostRecord{},
+		interval: interval, tokens: newTokenBucket(interval, handshakeBurst), queues: map[netip.Addr]*hostQueue{}, hosts: map[netip.Addr]hostRecord{},
 		failures: map[netip.Addr]handshakeFailures{},
 	}
+}
+
+// newTokenBucket admits one event in each interval, and saves those of burst.
+func newTokenBucket(interval, burst time.Duration) *rate.Limiter {
+	return rate.NewLimiter(rate.Every(interval), max(int(burst/interval), 1))
 }
 
 // awaitTurn fails after maxHandshakeWait, or when aborted is closed.
@@ -146,17 +153,13 @@ func (l *handshakeLimiter) clearFailures(host netip.Addr) {
 func (l *handshakeLimiter) refundTurn() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.dueAt = l.dueAt.Add(-l.interval)
+	l.tokens.ReserveN(time.Now(), -1)
 	l.admitWaiters()
 }
 
 // admitWaiters requires l.mutex.
 func (l *handshakeLimiter) admitWaiters() {
-	now := time.Now()
-	if l.dueAt.Before(now) {
-		l.dueAt = now
-	}
-	for len(l.queues) > 0 && l.dueAt.Sub(now) < handshakeBurst {
+	for len(l.queues) > 0 && l.tokens.Tokens() >= 1 {
 		l.lastClass = (l.lastClass + 1) % ClassCount
 		class := l.lastClass
 		if len(l.turns[class]) == 0 {
@@ -165,7 +168,7 @@ func (l *handshakeLimiter) admitWaiters() {
 		queue := l.turns[class][0]
 		l.turns[class] = l.turns[class][1:]
 		if queue.admitNext() {
-			l.dueAt = l.dueAt.Add(l.interval)
+			l.tokens.Reserve()
 		}
 		if len(queue.waiters) > 0 {
 			l.turns[class] = append(l.turns[class], queue)

@@ -47,7 +47,7 @@ func TestHandshakeFloodIsLimitedAndAdmitsOtherCallers(t *testing.T) {
 
 func TestOnlyHandshakesWithoutAnAuthenticatedRequestCount(t *testing.T) {
 	f := startFixture(t, 4)
-	f.handshakes.interval = time.Hour // One handshake exceeds the burst.
+	f.handshakes.admitHourly() // One handshake exceeds the burst.
 	for range 3 {
 		connection := f.acceptConnection()
 		require.NoError(t, connection.AwaitHandshake())
@@ -62,7 +62,8 @@ func TestOnlyHandshakesWithoutAnAuthenticatedRequestCount(t *testing.T) {
 
 func TestWaiterForAHandshakeTurnDoesNotDelayANewConnection(t *testing.T) {
 	f := startFixture(t, 2)
-	f.handshakes.interval, f.handshakePeriod = time.Hour, time.Hour
+	f.handshakes.admitHourly()
+	f.handshakePeriod = time.Hour
 	admitted, waiting := f.acceptConnection(), f.acceptConnection()
 	admitted.RecordUse()
 	waiting.RecordUse()
@@ -77,4 +78,8 @@ func TestWaiterForAHandshakeTurnDoesNotDelayANewConnection(t *testing.T) {
 	next := &Connection{TCPConn: admitted.TCPConn, limiter: f.Limiter}
 	require.Eventually(t, func() bool { return f.admitNew(next) == 0 }, 4*maxHandshakeWait, time.Millisecond)
 	require.Equal(t, []bool{true, false}, listOpen(admitted, waiting))
+}
+
+func (l *handshakeLimiter) admitHourly() {
+	l.interval, l.tokens = time.Hour, newTokenBucket(time.Hour, handshakeBurst)
 }

@@ -8,6 +8,8 @@ import (
 	"maps"
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 const (
@@ -22,8 +24,8 @@ const (
 // ownerRates is safe for concurrent use. Its zero value is valid.
 type ownerRates struct {
 	mutex sync.Mutex
-	// dueAt is when each owner's rate covers its handshakes. A time in the past is equivalent to no entry.
-	dueAt   map[any]time.Time
+	// buckets is by owner. A full one is equivalent to no entry.
+	buckets map[any]*rate.Limiter
 	sweptAt time.Time
 }
 
@@ -32,19 +34,22 @@ func (r *ownerRates) chargeHandshake(owner any, interval time.Duration) time.Dur
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	now := time.Now()
-	if r.dueAt == nil {
-		r.dueAt = map[any]time.Time{}
+	if r.buckets == nil {
+		r.buckets = map[any]*rate.Limiter{}
 	}
 	if now.Sub(r.sweptAt) > ownerBurst {
-		maps.DeleteFunc(r.dueAt, func(_ any, dueAt time.Time) bool { return dueAt.Before(now) })
+		maps.DeleteFunc(r.buckets, func(_ any, bucket *rate.Limiter) bool { return bucket.TokensAt(now) >= float64(bucket.Burst()) })
 		r.sweptAt = now
 	}
-	backlog := max(r.dueAt[owner].Sub(now), 0)
-	if backlog > ownerBurst+maxOwnerDelay {
-		return maxOwnerDelay
+	if r.buckets[owner] == nil {
+		r.buckets[owner] = newTokenBucket(interval, ownerBurst)
 	}
-	r.dueAt[owner] = now.Add(backlog + interval)
-	return max(backlog-ownerBurst, 0)
+	reservation := r.buckets[owner].ReserveN(now, 1)
+	delay := reservation.DelayFrom(now)
+	if delay > maxOwnerDelay {
+		reservation.CancelAt(now)
+	}
+	return min(delay, maxOwnerDelay)
 }
 
 // attributeHandshake moves an admitted handshake from the anonymous rate to that of owner, and returns the delay of its first request.

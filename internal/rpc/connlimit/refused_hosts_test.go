@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
 
 	"github.com/driftproof/driftproof/internal/testing/knownissue"
 )
@@ -120,7 +121,7 @@ func TestAuthenticatedHostWaitsForNoRoundOfAnotherClass(t *testing.T) {
 
 func TestHandshakeOfAClosedConnectionTakesNoTurn(t *testing.T) {
 	f := startFixture(t, 4)
-	f.handshakes.interval = time.Hour // One handshake exceeds the burst.
+	f.handshakes.admitHourly() // One handshake exceeds the burst.
 	dialed, err := net.Dial("tcp", f.listener.Addr().String())
 	require.NoError(t, err)
 	closed, err := f.listener.Accept()
@@ -159,7 +160,7 @@ func TestOnlyConsecutiveFailedHandshakesMakeAHostShareItsTurns(t *testing.T) {
 			finishHandshake(connection)
 			_, _ = connection.Close(), connection.Close() // A server may close it twice.
 		}
-		f.handshakes.dueAt, f.handshakes.isScheduled = time.Now().Add(time.Hour), true // The next waiter's queue remains.
+		f.handshakes.tokens, f.handshakes.isScheduled = rate.NewLimiter(0, 0), true // The next waiter's queue remains.
 		aborted := make(chan struct{})
 		close(aborted)
 		require.ErrorIs(t, f.handshakes.awaitTurn(host, aborted), errHandshakeRate)

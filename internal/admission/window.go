@@ -1,0 +1,129 @@
+package admission
+
+import (
+	"cmp"
+	"iter"
+	"math"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const (
+	// Interval is the time between two adjustments of the window.
+	Interval = 100 * time.Millisecond
+	// A get or a write is slow if it takes this much longer than jitterFactor times the node's fastest recent write.
+	slowReadDelay, slowWriteDelay = time.Millisecond, 6 * time.Millisecond
+	// jitterFactor allows for the spread that distant zones or a slow disk cause without any flood.
+	jitterFactor = 4
+	// maxSlowFraction of the smaller tenants' requests may be slow in an interval.
+	maxSlowFraction = 0.01
+	minWindowBytes  = 16 << 10
+	// A backlog is no longer a burst once backlogIntervalCount consecutive intervals have had it.
+	backlogIntervalCount = 3
+)
+
+// window limits every tenant to the same bytes in execution, so backlogged tenants get equal throughput and the others never wait.
+// It keeps a backlog out of the followers, the disk and the Go scheduler, where nothing can reorder it. Because it is for each
+// tenant and not for the node, a shard without a majority delays only its own tenants.
+//
+// It halves while tenants with at most half of the largest one's bytes are slow, and otherwise grows by an eighth until no tenant reaches it.
+// It stays above what the slow tenants have themselves, and above throughput × normal latency: by Little's law, less is no backlog.
+type window struct {
+	// limitBytes is 0 while it is unlimited.
+	limitBytes int64
+	// fastestWrite is the least latency of a recent write, or 0.
+	fastestWrite time.Duration
+	// backlogCount is the number of consecutive intervals with a backlog.
+	backlogCount int
+}
+
+// tenantSample describes one tenant in one interval.
+type tenantSample struct {
+	// peakBytes is the most that it had in execution.
+	peakBytes int64
+	// requestBytes measures its successful requests, and transferredBytes those with their responses.
+	requestBytes, transferredBytes int64
+	// timedCount and slowCount <= timedCount count its successful gets and writes.
+	timedCount, slowCount int64
+}
+
+func (w *window) admits(startedBytes int64) bool {
+	return w.limitBytes == 0 || startedBytes < w.limitBytes
+}
+
+func (w *window) recordSuccess(sample *tenantSample, request *wire.Request, requestBytes int64, response *wire.Response, latency time.Duration) {
+	delay := slowReadDelay
+	if request.IsWrite() {
+		delay, w.fastestWrite = slowWriteDelay, min(cmp.Or(w.fastestWrite, latency), latency)
+	}
+	if !request.IsSheddable() {
+		return
+	}
+	sample.requestBytes += requestBytes
+	sample.transferredBytes += requestBytes + int64(len(response.Value))
+	for _, item := range response.Items {
+		sample.transferredBytes += int64(len(item.Key) + len(item.Value))
+	}
+	if request.IsWrite() || request.Operation == wire.Operation_OPERATION_GET {
+		sample.timedCount++
+		if latency > jitterFactor*w.fastestWrite+delay {
+			sample.slowCount++
+		}
+	}
+}
+
+func (w *window) adjust(samples iter.Seq[*tenantSample], syncLatency time.Duration) {
+	// The minimum doubles in about a minute unless a write confirms it.
+	w.fastestWrite = min(w.fastestWrite*1001/1000, math.MaxInt32)
+	var largestBytes, requestBytes, limitedCount int64
+	for sample := range samples {
+		largestBytes, requestBytes = max(largestBytes, sample.peakBytes), requestBytes+sample.requestBytes
+		if !w.admits(sample.peakBytes) {
+			limitedCount++
+		}
+	}
+	// A write may wait for the sync before its own.
+	normalLatency := max(jitterFactor*w.fastestWrite, 2*syncLatency)
+	minBytes := max(int64(float64(requestBytes)*normalLatency.Seconds()/Interval.Seconds())/max(limitedCount, 1), minWindowBytes)
+	if w.backlogCount++; largestBytes <= minBytes {
+		w.backlogCount = 0
+	}
+	slowBytes, areSmallerTenantsSlow := findSlowTenants(samples, largestBytes/2)
+	switch minBytes = max(minBytes, slowBytes); {
+	case areSmallerTenantsSlow && w.backlogCount >= backlogIntervalCount && haveMostThroughput(samples, minBytes):
+		w.limitBytes = max(cmp.Or(w.limitBytes, largestBytes)/2, minBytes)
+	case limitedCount > 0:
+		w.limitBytes += w.limitBytes / 8
+	default:
+		w.limitBytes = 0
+	}
+}
+
+// findSlowTenants judges the tenants with at most maxBytes in execution. leastBytes is the least that one with a slow request had.
+func findSlowTenants(samples iter.Seq[*tenantSample], maxBytes int64) (leastBytes int64, areSlow bool) {
+	var timedCount, slowCount int64
+	leastBytes = maxBytes
+	for sample := range samples {
+		if sample.peakBytes <= maxBytes {
+			timedCount, slowCount = timedCount+sample.timedCount, slowCount+sample.slowCount
+			if sample.slowCount > 0 {
+				leastBytes = min(leastBytes, sample.peakBytes)
+			}
+		}
+	}
+	return leastBytes, float64(slowCount) > maxSlowFraction*float64(timedCount)
+}
+
+// haveMostThroughput judges the tenants with over minBytes in execution. With less than half of the throughput they are not the cause of a delay.
+func haveMostThroughput(samples iter.Seq[*tenantSample], minBytes int64) bool {
+	var excessBytes int64
+	for sample := range samples {
+		if sample.peakBytes > minBytes {
+			excessBytes += sample.transferredBytes
+		} else {
+			excessBytes -= sample.transferredBytes
+		}
+	}
+	return excessBytes > 0
+}
