@@ -65,8 +65,6 @@ const (
 	Public
 	// TokenLookups wait while the node looks for their token in the catalog.
 	TokenLookups
-	// oversized requests exceed what one reservation is charged. They all have this one owner, and so run one at a time.
-	oversized
 )
 
 // WithClass returns the owner of o's memory in class.

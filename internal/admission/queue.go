@@ -24,6 +24,8 @@ type Queue struct {
 	waitingShares []*share
 	// connectionBytes has no zero value.
 	connectionBytes map[connectionKey]int64
+	// hasOversized is set while an oversized reservation holds bytes.
+	hasOversized bool
 	// isBlocked is set while it is the turn of a waiter that does not fit yet. Nobody passes it.
 	isBlocked bool
 	// exhaustedAt is when an owner that held nothing last found no room.
@@ -101,8 +103,15 @@ func (q *Queue) closeShare(s *share) {
 	}
 }
 
+func (q *Queue) awaitsOversized(r *Reservation) bool {
+	return r.isOversized && r.byteCount == 0 && q.hasOversized
+}
+
 // hasRoom is the rule in the package comment, for r with byteCount bytes in place of its present ones.
 func (q *Queue) hasRoom(s *share, r *Reservation, byteCount int64) bool {
+	if q.awaitsOversized(r) {
+		return false
+	}
 	freeBytes := q.capacity - q.heldBytes + r.byteCount - byteCount
 	if s.heldBytes == r.byteCount {
 		return freeBytes >= 0
@@ -132,6 +141,9 @@ func (q *Queue) recordRefusal(s *share, r *Reservation) {
 func (q *Queue) setBytes(s *share, r *Reservation, byteCount int64) {
 	addedBytes := byteCount - r.byteCount
 	r.byteCount, s.heldBytes, q.heldBytes = byteCount, s.heldBytes+addedBytes, q.heldBytes+addedBytes
+	if r.isOversized {
+		q.hasOversized = byteCount > 0
+	}
 	if r.connection != nil {
 		key := connectionKey{s, r.connection}
 		if q.connectionBytes[key] += addedBytes; q.connectionBytes[key] == 0 {
@@ -141,13 +153,14 @@ func (q *Queue) setBytes(s *share, r *Reservation, byteCount int64) {
 }
 
 // admitWaiters runs deficit round robin with a quantum of one byte, by skipping the rounds in which no deficit covers its request.
-// An owner that its own bytes exclude gets no turn, so it delays nobody.
+// An owner that its own bytes or another oversized request exclude gets no turn, so it delays nobody.
 func (q *Queue) admitWaiters() {
 	countMissingBytes := func(s *share) int64 { return s.waiters[0].byteCount - s.deficitBytes }
 	for {
 		var next *share
 		for _, s := range q.waitingShares {
-			isEligible := s.heldBytes == 0 || q.hasRoom(s, s.waiters[0].reservation, s.waiters[0].byteCount)
+			first := s.waiters[0]
+			isEligible := (s.heldBytes == 0 && !q.awaitsOversized(first.reservation)) || q.hasRoom(s, first.reservation, first.byteCount)
 			if isEligible && (next == nil || countMissingBytes(s) < countMissingBytes(next)) {
 				next = s
 			}

@@ -128,7 +128,10 @@ func TestOversizedRequestsOfAllOwnersRunOneAtATime(t *testing.T) {
 	}
 	require.True(t, tryRequest(1, testCapacity))
 	require.False(t, tryRequest(2, testCapacity))
-	require.True(t, tryRequest(2, 4<<20))
+	require.False(t, tryRequest(1, 4<<20), "an oversized request counts toward its owner")
+	memory, byteCount := queue.NewRequestReservation(Owner{TenantID: 3}, testCapacity)
+	memory.Enqueue(nil, byteCount, time.Minute)
+	require.True(t, tryRequest(2, 4<<20), "a waiting oversized request delays no other owner")
 }
 
 // tryUpload transfers requestBytes at a constant rate within duration, and reports whether it was neither refused nor aborted.

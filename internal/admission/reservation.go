@@ -13,6 +13,8 @@ type Reservation struct {
 	queue      *Queue
 	owner      Owner
 	connection any
+	// isOversized is set for a request that takes far more memory than it can be charged. Only one such runs at a time.
+	isOversized bool
 	// byteCount is guarded by queue.mutex.
 	byteCount int64
 }
@@ -25,10 +27,7 @@ func (q *Queue) NewReservation(owner Owner, connection any) Reservation {
 
 // NewRequestReservation returns an empty reservation for a large request of requestBytes, and the bytes that it needs.
 func (q *Queue) NewRequestReservation(owner Owner, requestBytes int64) (_ Reservation, byteCount int64) {
-	if requestBytes > max(q.getMaxCharge(), MinCapacity/4) {
-		owner = Owner{Class: oversized}
-	}
-	return q.NewReservation(owner, nil), requestWeight * requestBytes
+	return Reservation{queue: q, owner: owner, isOversized: requestBytes > max(q.getMaxCharge(), MinCapacity/4)}, requestWeight * requestBytes
 }
 
 // TryResize reports whether r now holds byteCount bytes. It never waits, passes no waiter, and always succeeds in shrinking.
@@ -110,5 +109,5 @@ func (r *Reservation) IsNeeded() bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	s := q.shares[r.owner]
-	return r.byteCount > 0 && (q.isBlocked || len(s.waiters) > 0 || time.Since(s.refusedAt) < stallTimeout || time.Since(q.exhaustedAt) < stallTimeout)
+	return r.byteCount > 0 && (q.isBlocked || len(s.waiters) > 0 || (r.isOversized && len(q.waitingShares) > 0) || time.Since(s.refusedAt) < stallTimeout || time.Since(q.exhaustedAt) < stallTimeout)
 }

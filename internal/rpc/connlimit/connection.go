@@ -174,9 +174,15 @@ func (c *Connection) GetReceivedBytes() int64 {
 	return c.receivedBytes.Load()
 }
 
-func (c *Connection) Write(buffer []byte) (int, error) {
-	count, err := c.TCPConn.Write(buffer)
-	c.sentBytes.Add(int64(count))
+// Write sends buffer in parts, so that GetSentBytes shows the progress of a slow reader.
+func (c *Connection) Write(buffer []byte) (count int, err error) {
+	const maxPartBytes = 64 << 10
+	for count < len(buffer) && err == nil {
+		var partBytes int
+		partBytes, err = c.TCPConn.Write(buffer[count:min(count+maxPartBytes, len(buffer))])
+		count += partBytes
+		c.sentBytes.Add(int64(partBytes))
+	}
 	return count, err
 }
 
