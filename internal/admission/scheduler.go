@@ -130,10 +130,7 @@ func (s *Scheduler[Call]) Finish(request *wire.Request, response *wire.Response,
 func (s *Scheduler[Call]) EndInterval(now, syncLatency time.Duration) (started, expired []Call) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.window.adjust(func(yield func(*tenantSample) bool) {
-		for index := 0; index < len(s.tenants) && yield(&s.tenants[index].sample); index++ {
-		}
-	}, syncLatency)
+	s.window.adjust(s.yieldSamples, syncLatency)
 	clear(s.indexes)
 	keptCount := 0
 	for index := range s.tenants {
@@ -165,6 +162,14 @@ func (s *Scheduler[Call]) WasOverloaded(since time.Duration) bool {
 }
 
 // The methods below require s.mutex.
+
+func (s *Scheduler[Call]) yieldSamples(yield func(*tenantSample) bool) {
+	for index := range s.tenants {
+		if !yield(&s.tenants[index].sample) {
+			return
+		}
+	}
+}
 
 // openTenant returns a pointer that is valid until its next call.
 func (s *Scheduler[Call]) openTenant(id uint64) *tenantState[Call] {
