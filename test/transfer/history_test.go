@@ -76,7 +76,7 @@ func TestBackupRefusesBaseWithTenantThatNeverExisted(t *testing.T) {
 	second := f.createTenant("second", "own", "2")
 	snapshot, err := second.CreateSnapshot(t.Context(), time.Hour)
 	require.NoError(t, err)
-	require.Greater(t, uint64(snapshot.ID), uint64(first.BaseSnapshotID))
+	require.Greater(t, snapshot.ID, first.BaseSnapshotID)
 
 	require.Contains(t, f.requireFailure("", "backup", directory), "is not from this cluster's history")
 	f.runBackup(directory, "--full")

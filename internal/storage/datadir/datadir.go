@@ -40,10 +40,10 @@ const (
 type Directory struct {
 	// hasRestarted is set once, while the directory is opened.
 	hasRestarted bool
-	fileSystem vfs.FS
-	path       string
-	runtime    task.Runtime
-	lock       io.Closer
+	fileSystem   vfs.FS
+	path         string
+	runtime      task.Runtime
+	lock         io.Closer
 	// identity is immutable, and is replaced only after its successor is durable.
 	identity atomic.Pointer[wire.Identity]
 	// absentNodes and reservations are published in the same way.
