@@ -1,6 +1,9 @@
 package consensus
 
 import (
+	"cmp"
+	"time"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
@@ -11,6 +14,9 @@ import (
 
 // MaxBacklogBytes is the most that one response of a follower can make a leader send.
 const MaxBacklogBytes = maxInflightBytes
+
+// spareVoterTimeout is how long a leader waits for a voter that is down or slow before it relies on a full one.
+const spareVoterTimeout = 3 * time.Second
 
 // FindBacklog reports whether response would make this leader resume the appends to a follower, and after which index.
 // It is false while the follower receives each entry as it is proposed.
@@ -40,6 +46,20 @@ func (p *peers) HasQuorumWithSpace(excluded keyspace.ReplicaID) bool {
 	return p.state.Shard.HasQuorum(func(member *wire.Replica) bool {
 		return member.ID() != excluded && p.IsAlive(member) && !p.isSlow(p.getSyncLatency(member)) && !p.IsDiskFull(member)
 	})
+}
+
+// NeedsFullVoter reports whether this leader has no majority with space, other than for a moment. It then refuses puts, and full followers use their reserve.
+func (m *Member) NeedsFullVoter() bool {
+	l := m.leader
+	if l == nil {
+		return false
+	}
+	if m.HasQuorumWithSpace(0) {
+		l.spaceLostAt = 0
+		return false
+	}
+	l.spaceLostAt = cmp.Or(l.spaceLostAt, m.now())
+	return m.now()-l.spaceLostAt >= spareVoterTimeout || !m.state.Shard.HasQuorum(func(member *wire.Replica) bool { return !m.IsDiskFull(member) })
 }
 
 // IsDiskFull reports whether member is on a live node that is in its reserve.

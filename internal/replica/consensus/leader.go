@@ -43,6 +43,8 @@ type Leader struct {
 	handoff      handoff
 	// predecessor is the node of the last leader that this member followed, or 0.
 	predecessor keyspace.NodeID
+	// spaceLostAt is 0 unless NeedsFullVoter has found no majority with space.
+	spaceLostAt time.Duration
 }
 
 func beginLeadership(m *Member) {
@@ -129,6 +131,9 @@ func (l *Leader) Tick() bool {
 		l.quorumLostAt = 0
 	} else if l.quorumLostAt == 0 {
 		l.quorumLostAt, l.nextSyncAt = now, 0
+	}
+	if l.spaceLostAt != 0 && l.member.HasQuorumWithSpace(0) {
+		l.spaceLostAt = 0
 	}
 	if now >= l.nextSyncAt && l.Phase != PhaseHandoff {
 		l.syncFollowers()

@@ -14,7 +14,7 @@ func (r *Replica) checkSpace() wire.Code {
 	case !slices.ContainsFunc(r.state.Shard.Replicas, func(member *wire.Replica) bool { return member.IsVoter() && r.Member.IsDiskFull(member) }):
 		return wire.Code_CODE_OK
 	// A follower of an earlier build takes new entries whatever its free space is.
-	case !r.Member.HasQuorumWithSpace(0) || !r.config.VersionGate.IsActive(clusterversion.Extended):
+	case r.Member.NeedsFullVoter() || !r.config.VersionGate.IsActive(clusterversion.Extended):
 		return wire.Code_CODE_DISK_FULL
 	case r.host.Conditions().IsDiskFull:
 		return wire.Code_CODE_UNAVAILABLE // The leader is about to hand over, and the client repeats the put.

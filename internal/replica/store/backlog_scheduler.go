@@ -67,7 +67,7 @@ func (s *backlogScheduler) admitResponse(slot *slot, received envelope, conditio
 		return true
 	}
 	// The leader's next heartbeat causes another response.
-	if conditions.Peers.GetPeer(received.node).DiskFull && s.isPaused(received.node, slot.id, now) && member.HasQuorumWithSpace(0) {
+	if conditions.Peers.GetPeer(received.node).DiskFull && s.isPaused(received.node, slot.id, now) && !member.NeedsFullVoter() {
 		return false
 	}
 	lastIndex, _ := slot.log.LastIndex()

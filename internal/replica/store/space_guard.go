@@ -163,7 +163,7 @@ func (w *worker) markNeededAppend(follower keyspace.NodeID, id keyspace.ShardID,
 	if len(message.GetEntries()) == 0 || !w.conditions.Peers.GetPeer(follower).DiskFull {
 		return
 	}
-	if slot := w.slots[id]; w.store.config.VersionGate.IsActive(clusterversion.Fenced) && !slot.replica.Member.HasQuorumWithSpace(0) {
+	if slot := w.slots[id]; w.store.config.VersionGate.IsActive(clusterversion.Fenced) && slot.replica.Member.NeedsFullVoter() {
 		message.Context = binary.LittleEndian.AppendUint64(nil, uint64(slot.log.MeasureSuffix(message.GetIndex(), math.MaxInt64)))
 	}
 }

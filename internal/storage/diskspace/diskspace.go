@@ -26,7 +26,7 @@ const (
 // ErrNoSpace ends work that would pass the floor of its class.
 var ErrNoSpace = errors.New("the disk has too little free space")
 
-// Class is a kind of work. Flushes and the log entries in flight have no class, and use what Cleanup leaves.
+// Class is a kind of work. The log entries in flight have no class, and use what Cleanup leaves.
 type Class int
 
 const (
@@ -71,6 +71,8 @@ type Allocator struct {
 	isFull     atomic.Bool
 	// allocatedBytes only rises. The last sample is assumed to include settledBytes <= allocatedBytes.
 	allocatedBytes, settledBytes atomic.Uint64
+	// countDeferredBytes is the argument of TrackDeferredWrites.
+	countDeferredBytes atomic.Pointer[func() uint64]
 	// history holds allocatedBytes at the last samples, oldest first.
 	history [pendingSampleCount]uint64
 }
@@ -79,7 +81,17 @@ type Allocator struct {
 func New(fileSystem vfs.FS, path string) *Allocator {
 	a := &Allocator{fileSystem: fileSystem, path: path}
 	a.usage.Store(new(Usage))
+	a.TrackDeferredWrites(func() uint64 { return 0 })
 	return a
+}
+
+// TrackDeferredWrites takes a function that returns what the engine has yet to write and cannot refuse, such as its memtables. No class may take that space.
+func (a *Allocator) TrackDeferredWrites(countBytes func() uint64) {
+	a.countDeferredBytes.Store(&countBytes)
+}
+
+func (a *Allocator) computeFreeBytes(usage Usage, class Class) uint64 {
+	return subtractBytes(usage.GetFreeBytes(class), (*a.countDeferredBytes.Load())())
 }
 
 func (a *Allocator) readUsage() (Usage, error) {
@@ -113,7 +125,7 @@ func (a *Allocator) IsFull() bool { return a.isFull.Load() }
 // GetFreeBytes returns what class may take, according to the last sample and the recent allocations.
 func (a *Allocator) GetFreeBytes(class Class) uint64 {
 	settledBytes := a.settledBytes.Load()
-	return subtractBytes(a.GetUsage().GetFreeBytes(class), copyCount*(a.allocatedBytes.Load()-settledBytes))
+	return subtractBytes(a.computeFreeBytes(a.GetUsage(), class), copyCount*(a.allocatedBytes.Load()-settledBytes))
 }
 
 // Allocate reports whether byteCount bytes of log entries fit into class, and if so counts them.
@@ -129,5 +141,5 @@ func (a *Allocator) Allocate(class Class, byteCount uint64) bool {
 // Sample reports a failure of the file system.
 func (a *Allocator) ReadFreeBytes(class Class) uint64 {
 	usage, _ := a.readUsage()
-	return usage.GetFreeBytes(class)
+	return a.computeFreeBytes(usage, class)
 }

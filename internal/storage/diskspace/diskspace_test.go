@@ -62,3 +62,11 @@ func TestAllocationsCountUntilASampleIncludesThem(t *testing.T) {
 	}
 	require.True(t, allocator.Allocate(Replication, 100))
 }
+
+func TestNoClassTakesTheSpaceOfDeferredWrites(t *testing.T) {
+	allocator := New(vfs.NewMem(), "")
+	sampleUsage(t, allocator, 128*mebibyte+100, 8*gibibyte)
+	allocator.TrackDeferredWrites(func() uint64 { return 60 })
+	require.EqualValues(t, 40, allocator.ReadFreeBytes(Quorum))
+	require.False(t, allocator.Allocate(Quorum, 41))
+}

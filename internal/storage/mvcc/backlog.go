@@ -28,8 +28,12 @@ const (
 	backlogSlack = 4
 )
 
-// These are Pebble's names for the files that a flush and a compaction write.
-const flushCategory, compactionCategory vfs.DiskWriteCategory = "pebble-memtable-flush", "pebble-compaction"
+// These are Pebble's names for the files that a flush, a compaction and a blob file rewrite write.
+const (
+	flushCategory      vfs.DiskWriteCategory = "pebble-memtable-flush"
+	compactionCategory vfs.DiskWriteCategory = "pebble-compaction"
+	rewriteCategory    vfs.DiskWriteCategory = "pebble-blob-file-rewrite"
+)
 
 // backlog estimates how far background work is behind the writes.
 type backlog struct {
@@ -99,8 +103,13 @@ func (b *backlog) paceTableWrite(category vfs.DiskWriteCategory) {
 	}
 }
 
+func (b *backlog) countUnflushedBytes() int64 {
+	flushedBytes := b.flushed.Load()
+	return b.committed.Load() - flushedBytes
+}
+
 func (b *backlog) countUnflushedMemtables() float64 {
-	return float64(b.committed.Load()-b.flushed.Load()) / float64(b.engine.pebbleOptions.MemTableSize)
+	return float64(b.countUnflushedBytes()) / float64(b.engine.pebbleOptions.MemTableSize)
 }
 
 // getWriteDelay returns how long a writer that has committed byteCount bytes should pause. It is 0 unless flushes are behind.

@@ -92,13 +92,16 @@ func (m monitoredFS) reportCorruption(path string, err error) error {
 	return m.reportError("read", path, errors.New(err.Error()))
 }
 
+func (e *Engine) beginRewrite(info pebble.BlobFileRewriteInfo) {
+	e.rewriteCount.Add(1)
+	e.compactor.copyingBytes.Add(int64(info.Input.Size))
+}
+
 // finishRewrite receives the errors of a rewrite, which reach no other callback.
 func (e *Engine) finishRewrite(info pebble.BlobFileRewriteInfo) {
 	e.rewriteCount.Add(-1)
+	e.compactor.copyingBytes.Add(-int64(info.Input.Size))
 	path := e.options.FS.PathJoin(e.directory, info.Input.DiskFileNum.String()+blobFileSuffix)
-	if info.Err == nil && e.options.Space.IsFull() {
-		e.compactor.rewrites.addRewrite(finishedRewrite{path, info.Output.Size})
-	}
 	if info.Err != nil && !errors.Is(info.Err, pebble.ErrCancelledCompaction) {
 		_ = e.fail(fmt.Errorf("rewrite %s: %w", path, info.Err))
 	}

@@ -31,7 +31,8 @@ type compactor struct {
 	limits atomic.Pointer[compactionLimits]
 	// Compactions may write creditBytes until they read the free space again, which lacks their bufferedBytes.
 	creditBytes, bufferedBytes atomic.Int64
-	rewrites                   rewriteTracker
+	// copyingBytes bounds the output of the blob file rewrites and of the cleaner's round in progress.
+	copyingBytes atomic.Int64
 }
 
 // hasSpaceToCompact reports whether a copy of all tables that a compaction of keys may read would fit.

@@ -2,8 +2,6 @@ package mvcc
 
 import (
 	"math"
-	"slices"
-	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -22,13 +20,28 @@ const (
 type DiskSpace interface {
 	IsFull() bool
 	ReadFreeBytes(diskspace.Class) uint64
+	TrackDeferredWrites(countBytes func() uint64)
 }
 
-// readFreeBytes returns the space that cleanup may take. It leaves room for the memtables, since a flush cannot be refused.
+// countDeferredBytes returns the most that flushes, blob file rewrites and the cleaner will write, which cannot stop halfway.
+func (c *compactor) countDeferredBytes() uint64 {
+	return uint64(c.engine.backlog.countUnflushedBytes() + c.copyingBytes.Load())
+}
+
 func (c *compactor) readFreeBytes() uint64 {
-	freeBytes, backlog := c.engine.options.Space.ReadFreeBytes(diskspace.Cleanup), &c.engine.backlog
-	flushedBytes := backlog.flushed.Load()
-	return freeBytes - min(freeBytes, uint64(backlog.committed.Load()-flushedBytes))
+	return c.engine.options.Space.ReadFreeBytes(diskspace.Cleanup)
+}
+
+// waitForSpace returns the error that cancels a compaction, unless hasSpace holds now or after a delay.
+func waitForSpace(hasSpace func() bool) error {
+	if hasSpace() {
+		return nil
+	}
+	time.Sleep(compactionRetryDelay) //nolint:forbidigo // This is a goroutine of Pebble, which the simulator does not schedule.
+	if hasSpace() {
+		return nil
+	}
+	return pebble.ErrCancelledCompaction
 }
 
 // renewCredit reports whether byteCount bytes fit. The credit is half of the rest, because other writers share that.
@@ -50,10 +63,9 @@ type compactionFile struct {
 
 func (f *compactionFile) Write(data []byte) (int, error) {
 	c, byteCount := f.compactor, int64(len(data))
-	if c.creditBytes.Add(-byteCount) < 0 && !f.isBlobFile && !c.renewCredit(byteCount) {
-		time.Sleep(compactionRetryDelay) //nolint:forbidigo // This is a goroutine of Pebble, which the simulator does not schedule.
-		if !c.renewCredit(byteCount) {
-			return 0, pebble.ErrCancelledCompaction
+	if c.creditBytes.Add(-byteCount) < 0 && !f.isBlobFile {
+		if err := waitForSpace(func() bool { return c.renewCredit(byteCount) }); err != nil {
+			return 0, err
 		}
 	}
 	defer func() { f.setBufferedBytes(f.buffer.Buffered()) }()
@@ -68,43 +80,4 @@ func (f *compactionFile) Close() error {
 func (f *compactionFile) setBufferedBytes(byteCount int) {
 	f.compactor.bufferedBytes.Add(int64(byteCount - f.bufferedBytes))
 	f.bufferedBytes = byteCount
-}
-
-// rewriteTracker holds the blob file rewrites of a full disk whose inputs may still exist. Any reader of an older version pins those,
-// such as Pebble's collector of table statistics, which reads the range deletions of a differential import. Until then a rewrite only takes space.
-type rewriteTracker struct {
-	mutex    sync.Mutex
-	rewrites []finishedRewrite
-}
-
-type finishedRewrite struct {
-	inputPath   string
-	outputBytes uint64
-}
-
-func (t *rewriteTracker) addRewrite(rewrite finishedRewrite) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.rewrites = append(t.rewrites, rewrite)
-}
-
-// sumDuplicatedBytes returns the output size of the rewrites whose inputs still exist, and removes the other rewrites.
-func (c *compactor) sumDuplicatedBytes() (totalBytes uint64) {
-	t := &c.rewrites
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.rewrites = slices.DeleteFunc(t.rewrites, func(rewrite finishedRewrite) bool {
-		_, err := c.engine.options.FS.Stat(rewrite.inputPath)
-		return err != nil
-	})
-	for _, rewrite := range t.rewrites {
-		totalBytes += rewrite.outputBytes
-	}
-	return totalBytes
-}
-
-// hasSpaceToRewrite reports whether the duplicated values are within the share of the free space that compactions may take (S6).
-func (c *compactor) hasSpaceToRewrite() bool {
-	duplicatedBytes := c.sumDuplicatedBytes()
-	return duplicatedBytes == 0 || duplicatedBytes <= c.readFreeBytes()/compactionDivisor
 }

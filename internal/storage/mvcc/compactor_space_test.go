@@ -10,7 +10,7 @@ import (
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 )
 
-func TestBlobFileRewritesWaitWhileAReaderPinsTheirInputs(t *testing.T) {
+func TestBlobFileRewritesWaitForFreeSpace(t *testing.T) {
 	t.Parallel()
 	const keyCount = 6400
 	space := newLimitedSpace(1<<30, false)
@@ -37,16 +37,14 @@ func TestBlobFileRewritesWaitWhileAReaderPinsTheirInputs(t *testing.T) {
 	initialBlobFiles := f.Metrics().BlobFiles
 	garbageBytes := initialBlobFiles.ValueSize - initialBlobFiles.ReferencedValueSize
 	getRemovedBytes := func() uint64 { return initialBlobFiles.ValueSize - f.Metrics().BlobFiles.ValueSize }
-	f.read(func(*Reader) {
-		space.availableBytes.Store(1)
-		space.isFull.Store(true)
-		require.NoError(t, f.Flush())
-		require.Eventually(t, func() bool { return getRemovedBytes() > 0 }, time.Minute, time.Millisecond)
-		f.waitForCompactions()
-		require.Less(t, getRemovedBytes(), garbageBytes/2, "expected a rewrite of one of %d files", initialBlobFiles.LiveCount)
-	})
+	space.availableBytes.Store(initialBlobFiles.LiveSize / initialBlobFiles.LiveCount / 100)
+	space.isFull.Store(true)
+	cancelledCount := f.Metrics().Compact.CancelledCount
+	require.NoError(t, f.Flush())
+	require.Eventually(t, func() bool { return f.Metrics().Compact.CancelledCount > cancelledCount }, time.Minute, time.Millisecond)
+	require.Zero(t, getRemovedBytes())
 
-	space.availableBytes.Store(1 << 20)
+	space.availableBytes.Store(initialBlobFiles.LiveSize)
 	require.Eventually(t, func() bool {
 		return f.ReclaimSpace(t.Context()) == nil && getRemovedBytes() >= garbageBytes*9/10
 	}, time.Minute, time.Millisecond, "the rewrites must resume without writes")

@@ -65,7 +65,8 @@ type limitedSpace struct {
 	availableBytes, reserveBytes atomic.Uint64
 	isFull                       atomic.Bool
 	// update, if set, precedes each read of availableBytes.
-	update func()
+	update             func()
+	countDeferredBytes atomic.Value
 }
 
 func newLimitedSpace(availableBytes uint64, isFull bool) *limitedSpace {
@@ -81,7 +82,12 @@ func (l *limitedSpace) ReadFreeBytes(class diskspace.Class) uint64 {
 	if l.update != nil {
 		l.update()
 	}
-	return diskspace.Usage{AvailableBytes: l.availableBytes.Load(), TotalBytes: 4*l.reserveBytes.Load() + 1}.GetFreeBytes(class)
+	freeBytes := diskspace.Usage{AvailableBytes: l.availableBytes.Load(), TotalBytes: 4*l.reserveBytes.Load() + 1}.GetFreeBytes(class)
+	return freeBytes - min(freeBytes, l.countDeferredBytes.Load().(func() uint64)())
+}
+
+func (l *limitedSpace) TrackDeferredWrites(countBytes func() uint64) {
+	l.countDeferredBytes.Store(countBytes)
 }
 
 // newLimitedLoad returns about 7 MB of compacted tables, and then gives space to their engine.
@@ -222,6 +228,7 @@ func TestCleanerStartsNoCopyThatExceedsTheFreeSpace(t *testing.T) {
 	f.writeSegments(2, func(index int) bool { return index <= valuesPerSegment })
 	space := newLimitedSpace(testValueBytes, false)
 	f.options.Space = space
+	space.TrackDeferredWrites(f.compactor.countDeferredBytes)
 	require.Equal(t, 1, f.cleanWithHost(makeCleanerHost(0)))
 	space.availableBytes.Store(2 * valuesPerSegment * testValueBytes)
 	require.Equal(t, 1, f.cleanWithHost(makeCleanerHost(0)))

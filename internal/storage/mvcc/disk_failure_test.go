@@ -26,8 +26,7 @@ import (
 )
 
 const (
-	rewriteCategory vfs.DiskWriteCategory = "pebble-blob-file-rewrite"
-	importCategory                        = vfs.WriteCategoryUnspecified
+	importCategory = vfs.WriteCategoryUnspecified
 
 	separatedKeyCount = 1000
 	// faultDirectoryVariable makes a test run as the child process whose engine is in that directory.

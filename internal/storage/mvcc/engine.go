@@ -85,6 +85,7 @@ func Open(directory string, options Options) (*Engine, error) {
 	e.stagingDirectory = e.options.FS.PathJoin(directory, "staging")
 	e.predecessors.allocate(e.options.getPredecessorBytes())
 	e.pebbleOptions = e.makePebbleOptions()
+	e.options.Space.TrackDeferredWrites(e.compactor.countDeferredBytes)
 	// Pebble starts its background work within Open, and waits for that.
 	err := e.runUnlessSuspended(func() (err error) {
 		e.isOpening.Store(!e.options.ManualFlush)

@@ -28,7 +28,7 @@ func (m monitoredFS) reportError(operation, path string, err error) error {
 	case err == nil, errors.Is(err, io.EOF), errors.Is(err, fs.ErrNotExist), errors.Is(err, syscall.EMFILE), errors.Is(err, syscall.ENFILE):
 		return err
 	case errors.Is(err, pebble.ErrCancelledCompaction):
-		return err // It is from compactionFile.
+		return err // It is from waitForSpace.
 	case errors.Is(err, syscall.ENOSPC) && strings.HasPrefix(path, m.engine.stagingDirectory):
 		return err // The import fails, and frees its space.
 	}

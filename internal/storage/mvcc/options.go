@@ -114,7 +114,7 @@ func (e *Engine) makePebbleOptions() *pebble.Options {
 			},
 			FlushEnd:             func(pebble.FlushInfo) { e.backlog.flushed.Store(e.backlog.flushing.Load()) },
 			ManifestCreated:      e.activateManifest,
-			BlobFileRewriteBegin: func(pebble.BlobFileRewriteInfo) { e.rewriteCount.Add(1) },
+			BlobFileRewriteBegin: e.beginRewrite,
 			BlobFileRewriteEnd:   e.finishRewrite,
 			BackgroundError:      func(err error) { _ = e.fail(err) },
 			DataCorruption:       func(info pebble.DataCorruptionInfo) { _ = e.fail(fmt.Errorf("file %s: %w", info.Path, info.Details)) },
@@ -153,11 +153,6 @@ func (e *Engine) getValueSeparationPolicy() pebble.ValueSeparationPolicy {
 	}
 	if e.reclaimer.isThorough() {
 		policy.TargetGarbageRatio = e.reclaimer.getThoroughGarbageRatio()
-	}
-	if !e.compactor.hasSpaceToRewrite() {
-		// A ratio of 1 disables rewrites. Pebble reads the policy again after a flush, but not after it has deleted a file.
-		policy.TargetGarbageRatio = 1
-		e.reclaimer.needsFlush.Store(true)
 	}
 	return policy
 }

@@ -38,7 +38,7 @@ type reclaimer struct {
 	totalWrittenBytes atomic.Int64
 	// unflushedBytes counts the garbage deleted since the last flush began.
 	unflushedBytes atomic.Uint64
-	// needsFlush is set by a range deletion that speeds up reads only once it is flushed, and while blob file rewrites wait for space.
+	// needsFlush is set by a range deletion that speeds up reads only once it is flushed.
 	needsFlush atomic.Bool
 	// hasRecovered is set once the garbage from before Open has been counted. It is counted again when the disk becomes full.
 	hasRecovered, wasDiskFull atomic.Bool
@@ -117,7 +117,9 @@ func (r *reclaimer) reclaimSpace(ctx context.Context) error {
 	}
 	metrics := r.engine.db.Metrics()
 	diskBytes := metrics.Table.Local.LiveSize + metrics.BlobFiles.LiveSize
-	if r.needsFlush.Swap(false) || r.isReclaimable(r.unflushedBytes.Load(), diskBytes+uint64(r.engine.valueFiles.Size())) {
+	// The memtables count as taken space at their full size, so a flush of compressible data can end a pause.
+	isShortOfSpace := r.engine.backlog.countUnflushedBytes() >= minPartitionBytes && r.engine.options.Space.ReadFreeBytes(diskspace.Replication) == 0
+	if r.needsFlush.Swap(false) || isShortOfSpace || r.isReclaimable(r.unflushedBytes.Load(), diskBytes+uint64(r.engine.valueFiles.Size())) {
 		if err := r.engine.Flush(); err != nil {
 			return err
 		}

@@ -106,7 +106,11 @@ func (c *cleaning) runRound(victims []fileUsage, relocationsByFile map[valuefile
 	c.updateUrgency()
 	costFactor := computeCostFactor(victims, len(relocations))
 	writer := e.valueFiles.NewWriter()
-	if err := c.copyValues(relocations, writer, costFactor); err != nil {
+	totalBytes, garbageBytes := sumUsage(victims)
+	e.compactor.copyingBytes.Add(totalBytes - garbageBytes)
+	err := c.copyValues(relocations, writer, costFactor)
+	e.compactor.copyingBytes.Add(garbageBytes - totalBytes)
+	if err != nil {
 		return errors.Join(err, writer.Abort())
 	}
 	defer writer.Release()

@@ -20,6 +20,11 @@ type tableFS struct {
 }
 
 func (fs *tableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category == rewriteCategory { // The free space already excludes this rewrite's input size.
+		if err := waitForSpace(func() bool { return fs.compactor.readFreeBytes() > 0 }); err != nil {
+			return nil, err
+		}
+	}
 	file, err := fs.FS.Create(name, category)
 	if err != nil || !isTableOrBlobFile(name) {
 		return file, err

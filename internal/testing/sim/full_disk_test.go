@@ -147,7 +147,7 @@ func TestSeedsWithAFullDisk(t *testing.T) {
 	transientFaults := allFaults[:slices.IndexFunc(allFaults, func(fault action[*swarm]) bool { return fault.name == "full disk" })]
 	totals := runSeeds(t, func(seed uint64, trace io.Writer) Result {
 		config := drawConfig(rand.New(rand.NewPCG(seed, 1)))
-		config.NodeCount, config.LogRetention = 3, time.Duration(seed%2) * time.Minute
+		config.NodeCount, config.LogRetention = 3, time.Duration(seed%2)*time.Minute
 		return runSwarm(config, seed, trace, func(s *swarm) {
 			full := s.drawNode()
 			full.SetDiskFull(true)
@@ -163,4 +163,17 @@ func TestSeedsWithAFullDisk(t *testing.T) {
 	if !isQuickRun() {
 		require.Positive(t, totals["shard with a removed voter"])
 	}
+}
+
+func TestBriefStallBesideAFullNodeRefusesNoPut(t *testing.T) {
+	runScenario(t, Config{}, func(c *Cluster) {
+		client, tenant, _ := createTenantWithKey(c)
+		client.MustLead(tenant.ID, "key", c.Nodes[0])
+		c.Nodes[2].SetDiskFull(true)
+		c.Sleep(time.Second)
+		for range 2 {
+			c.Nodes[1].StallDisk(700 * time.Millisecond)
+			putUntil(client, tenant, 4*time.Second, isNever)
+		}
+	})
 }
