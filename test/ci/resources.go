@@ -19,7 +19,7 @@ var resourceRules = []struct {
 	pattern *regexp.Regexp
 	resources
 }{
-	{regexp.MustCompile(`^(test|race) internal/testing/sim .*Seeds`), resources{8, true}},
+	{regexp.MustCompile(`^test internal/testing/sim .*Seeds`), resources{4, true}},
 	{regexp.MustCompile(` internal/testing/sim `), resources{1, true}},
 	{regexp.MustCompile(` internal/replica/clustertime TestTwoIsolatedNodes`), resources{4, true}},
 	{regexp.MustCompile(`UnderTheRaceDetector`), resources{16, false}},

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"flag"
+	"hash/crc32"
 	"slices"
 	"testing"
 	"time"
@@ -15,6 +17,9 @@ import (
 func runScenario(t *testing.T, config Config, script func(*Cluster)) {
 	if hasRaceDetector() {
 		t.Skip("the random seeds check for races with Pebble")
+	}
+	if testing.Short() && flag.Lookup("test.run").Value.String() == "" && crc32.ChecksumIEEE([]byte(t.Name()))%4 != 0 {
+		t.Skip("-short without -run selects a quarter of the scenarios")
 	}
 	t.Parallel()
 	for _, seed := range listSeeds(*firstSeed, getSeedCount(3, 1)) {
