@@ -71,7 +71,9 @@ type tenantState[Call any] struct {
 	// queue is empty unless startedBytes >= window.limitBytes > 0.
 	queue        []queuedCall[Call]
 	startedBytes int64
-	sample       tenantSample
+	// sample covers the time until sampledAt.
+	sample    tenantSample
+	sampledAt time.Duration
 }
 
 type queuedCall[Call any] struct {
@@ -96,6 +98,7 @@ func (s *Scheduler[Call]) Admit(call Call, request *wire.Request, now, deadline 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	tenant := s.openTenant(request.TenantId)
+	tenant.advanceSample(now)
 	s.addUsage(tenant, request.ShardId, added, 1)
 	if request.IsSheddable() {
 		if !s.hasRoom(tenant, request.ShardId, now) {
@@ -112,11 +115,12 @@ func (s *Scheduler[Call]) Admit(call Call, request *wire.Request, now, deadline 
 }
 
 // Finish ends a started request, latency after its admission. It returns the calls to start in its place.
-func (s *Scheduler[Call]) Finish(request *wire.Request, response *wire.Response, latency time.Duration) (started []Call) {
+func (s *Scheduler[Call]) Finish(request *wire.Request, response *wire.Response, now, latency time.Duration) (started []Call) {
 	finished := s.measureRequest(request)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	tenant := s.openTenant(request.TenantId)
+	tenant.advanceSample(now)
 	s.addUsage(tenant, request.ShardId, finished, -1)
 	tenant.startedBytes -= finished.bytes
 	if response.Code == wire.Code_CODE_OK {
@@ -130,6 +134,9 @@ func (s *Scheduler[Call]) Finish(request *wire.Request, response *wire.Response,
 func (s *Scheduler[Call]) EndInterval(now, syncLatency time.Duration) (started, expired []Call) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	for index := range s.tenants {
+		s.tenants[index].advanceSample(now)
+	}
 	s.window.adjust(s.yieldSamples, syncLatency)
 	clear(s.indexes)
 	keptCount := 0
@@ -219,6 +226,13 @@ func (s *Scheduler[Call]) startQueued(tenant *tenantState[Call], started []Call)
 		tenant.queue[0], tenant.queue = queuedCall[Call]{}, tenant.queue[1:]
 	}
 	return started
+}
+
+func (t *tenantState[Call]) advanceSample(now time.Duration) {
+	if now > t.sampledAt {
+		t.sample.byteMicroseconds += t.bytes * (now.Microseconds() - t.sampledAt.Microseconds())
+		t.sampledAt = now
+	}
 }
 
 func (t *tenantState[Call]) start(byteCount int64) {

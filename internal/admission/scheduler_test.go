@@ -37,8 +37,8 @@ func TestSchedulerAbsorbsABurstThenRefusesOnlyItsTenant(t *testing.T) {
 	require.Equal(t, burstLength, countAdmissions(s, newPut(0, 1), burstLength, overloadedAt), "the catalog is exempt")
 	require.Equal(t, minRequestCount, countAdmissions(s, newPut(3, 1), 100, overloadedAt))
 	for range burstLength {
-		s.Finish(newPut(0, 1), &wire.Response{}, time.Millisecond)
-		s.Finish(heavy, &wire.Response{}, time.Millisecond)
+		s.Finish(newPut(0, 1), &wire.Response{}, time.Second, time.Millisecond)
+		s.Finish(heavy, &wire.Response{}, time.Second, time.Millisecond)
 	}
 	require.Equal(t, 100, countAdmissions(s, heavy, 100, overloadedAt))
 }
@@ -67,7 +67,7 @@ func TestSchedulerAllocatesNothingForARequest(t *testing.T) {
 	require.Less(t, testing.AllocsPerRun(10, func() {
 		for put.TenantId = 1; put.TenantId < 9000; put.TenantId++ {
 			s.Admit(0, put, time.Second, time.Hour)
-			s.Finish(put, response, time.Millisecond)
+			s.Finish(put, response, time.Second, time.Millisecond)
 		}
 		s.EndInterval(time.Second, 0)
 	}), 10.0, "allocations for 9,000 requests and an interval")
@@ -78,7 +78,7 @@ func BenchmarkScheduler(b *testing.B) {
 	for index := uint64(0); b.Loop(); index++ {
 		put.TenantId = 1 + index*7919%9000
 		s.Admit(0, put, time.Second, time.Hour)
-		s.Finish(put, response, time.Millisecond)
+		s.Finish(put, response, time.Second, time.Millisecond)
 		if index%5000 == 0 {
 			s.EndInterval(time.Second, 0)
 		}
@@ -148,7 +148,7 @@ func (m *nodeModel) run(duration time.Duration) *nodeModel {
 				latency += m.extraLatency
 			}
 			*latencies = append(*latencies, latency)
-			m.start(m.Finish(call.request, call.response, latency)...)
+			m.start(m.Finish(call.request, call.response, m.now, latency)...)
 			m.send(call)
 		}
 		m.now = end
@@ -167,7 +167,7 @@ func (m *nodeModel) measure() (counts []int, totalCount int) {
 }
 
 func TestFloodsLeaveASmallTenantItsLatency(t *testing.T) {
-	for _, floods := range [][]int{{4096}, {4096, 2000, 2000, 2000}, {1000, 1000}} {
+	for _, floods := range [][]int{{4096}, {4096, 2000, 2000, 2000}, {1000, 1000}, {4000, 800}} {
 		m := newNodeModel(time.Millisecond).addTenants(1).addTenants(floods...)
 		_, totalCount := m.measure()
 		require.Less(t, slices.Max(m.latencies[0]), 20*time.Millisecond, "beside %d callers", floods)
@@ -178,7 +178,7 @@ func TestFloodsLeaveASmallTenantItsLatency(t *testing.T) {
 func TestTwoFloodsAloneGetEqualThroughput(t *testing.T) {
 	for _, floods := range [][]int{{800, 200}, {5000, 500}} {
 		counts, totalCount := newNodeModel(time.Millisecond).addTenants(floods...).measure()
-		require.InEpsilon(t, counts[0], counts[1], 0.5, "with %d callers", floods)
+		require.InEpsilon(t, counts[0], counts[1], 0.25, "with %d callers", floods)
 		require.Greater(t, totalCount, 95_000)
 	}
 }
@@ -220,7 +220,7 @@ func TestWindowEndsWithItsCause(t *testing.T) {
 	require.Zero(t, m.run(3*time.Second).window.limitBytes)
 	require.Len(t, m.running, 2001)
 	for _, call := range m.running {
-		m.Finish(call.request, call.response, time.Millisecond)
+		m.Finish(call.request, call.response, m.now, time.Millisecond)
 	}
 	m.EndInterval(m.now, 0)
 	require.Empty(t, m.tenants)
@@ -237,7 +237,7 @@ func TestQueuedCallExpiresAtItsDeadline(t *testing.T) {
 	}
 	started, expired := s.EndInterval(time.Second, 0)
 	require.Equal(t, []int{1}, expired)
-	started = append(started, s.Finish(put, wire.Refusef(wire.Code_CODE_OVERLOADED, "expired"), time.Second)...)
+	started = append(started, s.Finish(put, wire.Refusef(wire.Code_CODE_OVERLOADED, "expired"), time.Second, time.Second)...)
 	require.Equal(t, []int{0}, started)
-	require.Equal(t, []int{2}, s.Finish(put, &wire.Response{}, time.Second))
+	require.Equal(t, []int{2}, s.Finish(put, &wire.Response{}, time.Second, time.Second))
 }

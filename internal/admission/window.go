@@ -42,11 +42,15 @@ type window struct {
 type tenantSample struct {
 	// peakBytes is the most that it had in execution.
 	peakBytes int64
+	// byteMicroseconds is the integral of its bytes in execution and queued.
+	byteMicroseconds int64
 	// requestBytes measures its successful requests, and transferredBytes those with their responses.
 	requestBytes, transferredBytes int64
 	// timedCount and slowCount <= timedCount count its successful gets and writes.
 	timedCount, slowCount int64
 }
+
+func (s *tenantSample) getMeanBytes() int64 { return s.byteMicroseconds / Interval.Microseconds() }
 
 func (w *window) admits(startedBytes int64) bool {
 	return w.limitBytes == 0 || startedBytes < w.limitBytes
@@ -76,9 +80,10 @@ func (w *window) recordSuccess(sample *tenantSample, request *wire.Request, requ
 func (w *window) adjust(samples iter.Seq[*tenantSample], syncLatency time.Duration) {
 	// The minimum doubles in about a minute unless a write confirms it.
 	w.fastestWrite = min(w.fastestWrite*1001/1000, math.MaxInt32)
-	var largestBytes, requestBytes, limitedCount int64
+	var largestBytes, largestMeanBytes, requestBytes, limitedCount int64
 	for sample := range samples {
 		largestBytes, requestBytes = max(largestBytes, sample.peakBytes), requestBytes+sample.requestBytes
+		largestMeanBytes = max(largestMeanBytes, sample.getMeanBytes())
 		if !w.admits(sample.peakBytes) {
 			limitedCount++
 		}
@@ -89,10 +94,11 @@ func (w *window) adjust(samples iter.Seq[*tenantSample], syncLatency time.Durati
 	if w.backlogCount++; largestBytes <= minBytes {
 		w.backlogCount = 0
 	}
-	slowBytes, areSmallerTenantsSlow := findSlowTenants(samples, largestBytes/2)
+	slowBytes, areSmallerTenantsSlow := findSlowTenants(samples, largestMeanBytes/2)
 	switch minBytes = max(minBytes, slowBytes); {
 	case areSmallerTenantsSlow && w.backlogCount >= backlogIntervalCount && haveMostThroughput(samples, minBytes):
-		w.limitBytes = max(cmp.Or(w.limitBytes, largestBytes)/2, minBytes)
+		currentBytes := cmp.Or(w.limitBytes, largestBytes)
+		w.limitBytes = min(max(currentBytes/2, minBytes), currentBytes+currentBytes/8)
 	case limitedCount > 0:
 		w.limitBytes += w.limitBytes / 8
 	default:
@@ -100,15 +106,15 @@ func (w *window) adjust(samples iter.Seq[*tenantSample], syncLatency time.Durati
 	}
 }
 
-// findSlowTenants judges the tenants with at most maxBytes in execution. leastBytes is the least that one with a slow request had.
+// findSlowTenants judges the tenants whose mean is at most maxBytes. leastBytes is the least that one with a slow request had.
 func findSlowTenants(samples iter.Seq[*tenantSample], maxBytes int64) (leastBytes int64, areSlow bool) {
 	var timedCount, slowCount int64
 	leastBytes = maxBytes
 	for sample := range samples {
-		if sample.peakBytes <= maxBytes {
+		if sample.getMeanBytes() <= maxBytes {
 			timedCount, slowCount = timedCount+sample.timedCount, slowCount+sample.slowCount
 			if sample.slowCount > 0 {
-				leastBytes = min(leastBytes, sample.peakBytes)
+				leastBytes = min(leastBytes, sample.getMeanBytes())
 			}
 		}
 	}

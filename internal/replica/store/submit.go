@@ -20,7 +20,7 @@ func (s *Store) Submit(requests []*wire.Request, respond func(*wire.Response)) {
 	finish := func(call *shard.Call, response *wire.Response) {
 		latency := s.config.Runtime.Now().Sub(startedAt)
 		s.recordResponse(call.Request, response, latency)
-		s.startCalls(s.scheduler.Finish(call.Request, response, latency))
+		s.startCalls(s.scheduler.Finish(call.Request, response, now+latency, latency))
 		respond(response)
 	}
 	calls := make([]shard.Call, len(requests))
