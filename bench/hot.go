@@ -5,18 +5,21 @@ import (
 	"fmt"
 
 	"github.com/spf13/cobra"
+
+	"github.com/driftproof/driftproof/internal/testing/faults"
 )
 
 func newHotCommand() *cobra.Command {
 	r, spec, roundCount := newDenseRig(), newKVSpec(), 3
-	r.shardCount, spec.TenantCount, spec.WriteFraction = 1, 1, 1
+	r.shardCount, r.needsFaults, spec.TenantCount, spec.WriteFraction = 1, true, 1, 1
+	var peerDelayMilliseconds int64
 	command := r.newCommand("hot", "Writes a second on one shard", func(ctx context.Context) error {
 		if err := checkPositive("rounds", roundCount); err != nil {
 			return err
 		}
 		var throughputs, latencies []float64
 		for round := range roundCount {
-			result, err := r.runOnNewServers(ctx, storeDriftproof, spec)
+			result, err := r.runWithPeerDelay(ctx, spec, peerDelayMilliseconds)
 			if err != nil {
 				return err
 			}
@@ -29,5 +32,18 @@ func newHotCommand() *cobra.Command {
 	addLoadFlags(command, &spec)
 	command.Flags().IntVar(&spec.Concurrency, "concurrency", 512, "number of clients")
 	command.Flags().IntVar(&roundCount, "rounds", roundCount, "rounds; the result is their median")
+	command.Flags().Int64Var(&peerDelayMilliseconds, "peer-delay-ms", 0, "half the round trip between two nodes")
 	return command
+}
+
+func (r *rig) runWithPeerDelay(ctx context.Context, spec loadSpec, delayMilliseconds int64) (*runResult, error) {
+	target, err := r.startServers(ctx, storeDriftproof)
+	if err != nil {
+		return nil, err
+	}
+	defer target.discard()
+	if err := target.setFaults(ctx, faults.Settings{PeerSendDelayMS: &delayMilliseconds}); err != nil {
+		return nil, err
+	}
+	return r.runLoad(ctx, target, spec)
 }

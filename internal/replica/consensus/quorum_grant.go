@@ -34,6 +34,16 @@ type Supporters [2]Supporter
 // GetSupporters returns the zero value if no single follower can confirm the leader.
 func (l *Leader) GetSupporters() Supporters { return l.getQuorumGrant().supporters }
 
+// GetRoundTrip returns the round trip to the nearest supporter, or 0 if there is none.
+func (l *Leader) GetRoundTrip() time.Duration {
+	supporters := l.GetSupporters()
+	roundTrip := l.member.getPeer(supporters[1].Node).GetRoundTrip()
+	if supporters[0].Node != 0 {
+		return min(roundTrip, l.member.getPeer(supporters[0].Node).GetRoundTrip())
+	}
+	return roundTrip
+}
+
 // GetCeiling returns the highest timestamp that a majority of bound voters has durably granted (T2).
 func (l *Leader) GetCeiling() hlc.Timestamp { return l.getQuorumGrant().ceiling }
 

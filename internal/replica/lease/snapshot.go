@@ -53,6 +53,9 @@ type Peer struct {
 // HasEpoch reports whether epoch, which is not 0, still binds the replicas of this node.
 func (p *Peer) HasEpoch(epoch Epoch) bool { return epoch == p.Epoch || epoch == p.PreviousEpoch }
 
+// GetRoundTrip returns the smoothed round trip of the heartbeats.
+func (p *Peer) GetRoundTrip() time.Duration { return p.roundTrip }
+
 // IsAlive reports whether a frame from the peer arrived within the last Period.
 func (p *Peer) IsAlive() bool { return p.Epoch != 0 }
 

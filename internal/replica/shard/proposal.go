@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -13,9 +14,10 @@ import (
 )
 
 const (
-	// maxPendingProposals bounds the entries between proposal and apply. Writes
-	// that arrive meanwhile share the next entry, so batches grow with the load.
-	maxPendingProposals = 4
+	// The window is the number of entries between proposal and apply: one for each proposalInterval of the round trip, within these
+	// limits. Writes that arrive meanwhile share the next entry, so batches grow with the load, and a long link does not lower a shard's rate.
+	minProposalWindow, maxProposalWindow = 4, 32
+	proposalInterval                     = time.Millisecond
 	// Either limit closes an entry; the write that crosses it still fits. Together with the number
 	// in flight, they bound how long one busy shard can hold up the others on its nodes.
 	maxProposalBytes  = 128 << 10
@@ -70,7 +72,17 @@ type pipeline struct {
 	newestWrites map[uint64]*pendingWrite
 }
 
-func (p *pipeline) hasCapacity() bool { return len(p.proposals) < maxPendingProposals }
+// hasCapacity counts the bytes beyond minProposalWindow too, because one large value can exceed maxProposalBytes.
+func (l *leadership) hasCapacity() bool {
+	if len(l.proposals) < minProposalWindow {
+		return true
+	}
+	window, byteCount := min(int(l.GetRoundTrip()/proposalInterval), maxProposalWindow), 0
+	for _, pending := range l.proposals {
+		byteCount += pending.byteCount
+	}
+	return len(l.proposals) < window && byteCount < window*maxProposalBytes
+}
 
 func hashKey(tenant keyspace.TenantID, key []byte) uint64 { return xxhash.Sum64(key) + uint64(tenant) }
 
