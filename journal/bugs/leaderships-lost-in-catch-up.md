@@ -15,5 +15,5 @@ and, with `-heavy`, `TestNodeWith4000ShardsKeepsItsLeadershipsDuringACatchUp`. E
 
 **Cost.** A restarted node that has a replica of an unavailable shard gets no leadership by balancing until that shard serves.
 
-**Still open.** The catch-up takes over two minutes: `TestNodeWith4000ShardsCatchesUpWithinTwoMinutes` is expected to fail. An installation no longer decodes the states of all shards,
+**Left open, and [fixed later](../decisions/log-retention.md).** The catch-up took over two minutes. An installation no longer decodes the states of all shards,
 but on a loaded machine the rate still fell from about 100 to 20 snapshots a second, and about 3,400 were done in that time. A longer retained log would only help shorter outages.

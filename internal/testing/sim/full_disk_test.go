@@ -162,6 +162,7 @@ func TestSeedsWithAFullDisk(t *testing.T) {
 	}, listSeeds(*firstSeed, getSeedCount(8, 2)))
 	if !isQuickRun() {
 		require.Positive(t, totals["shard with a removed voter"])
+		require.Positive(t, totals["outcome disk_full"])
 	}
 }
 

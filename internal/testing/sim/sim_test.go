@@ -121,7 +121,7 @@ func TestSeeds(t *testing.T) {
 		"atomic batch ok", "atomic batch condition_failed", "atomic batch outcome_unknown", "usage ok", "multi-get ok",
 		"tenant deleted", "snapshot created", "read at a hold below the watermark", "read answered by a follower", "timestamp checked against durable grants",
 		"outcome outcome_unknown", "outcome below_watermark", "outcome condition_failed", "outcome tenant_not_found",
-		"outcome disk_full", "outcome ceiling_exhausted", "outcome clock_skew", "outcome future_timestamp", "outcome invalid_argument",
+		"outcome ceiling_exhausted", "outcome clock_skew", "outcome future_timestamp", "outcome invalid_argument",
 		"check of durability", "check of timestamp-order", "check of exact-reads", "check of cleanup",
 		"check of clock-bound", "check of current-reads", "return of a displaced node", "return of a lost node", "node declared lost",
 	}
