@@ -140,7 +140,8 @@ func TestPowerLossDuringTheRemovalOfAPausedReplicaLosesNothing(t *testing.T) {
 	}
 }
 
-// One disk stays full for long enough that its replicas are removed. Shards with two voters survive no loss of a disk, so none occurs.
+// One disk stays full for long enough that its replicas are removed, and a second one fills at the end.
+// Shards with two voters survive no loss of a disk, so none occurs.
 func TestSeedsWithAFullDisk(t *testing.T) {
 	t.Parallel()
 	const duration = 18 * time.Second // The faults begin during the first removals.
@@ -158,6 +159,8 @@ func TestSeedsWithAFullDisk(t *testing.T) {
 					s.counts["shard with a removed voter"]++
 				}
 			}
+			listOthers(s.Cluster, full)[0].SetDiskFull(true)
+			s.runMixedFaults(maxFaultDuration, transientFaults)
 		})
 	}, listSeeds(*firstSeed, getSeedCount(8, 2)))
 	if !isQuickRun() {
