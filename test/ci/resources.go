@@ -27,6 +27,8 @@ var resourceRules = []struct {
 	{regexp.MustCompile(`^race test/placement | (test/(blackbox|limits|knownissues)|internal/testing/(chaos|demo)) `), resources{4, false}},
 	// These packages start no nodes.
 	{regexp.MustCompile(` internal/(cluster/(catalog|controller|placement|rebuild)|replica/(clustertime|consensus|lease|shard)|storage/mvcc) `), resources{1, false}},
+	// These compile a program, or run their nodes under the detector.
+	{regexp.MustCompile(`^(race|safeguards) | (bench|test/compatibility) |CompilesFor`), resources{2, false}},
 }
 
 func getTestResources(stage, directory, testName string) resources {
@@ -35,7 +37,7 @@ func getTestResources(stage, directory, testName string) resources {
 			return rule.resources
 		}
 	}
-	return resources{coreCount: 2}
+	return resources{coreCount: 1}
 }
 
 // splitTest returns the subtests that get a job each, or only testName.
