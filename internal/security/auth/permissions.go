@@ -93,6 +93,7 @@ var requestFieldRules = []fieldRule[*wire.Request]{
 	{"deleted_at", AccessNode, func(r *wire.Request) bool { return r.DeletedAt != 0 }},
 	{"generation", AccessNode, func(r *wire.Request) bool { return r.Generation != 0 }},
 	{"add_node_id", AccessNode, func(r *wire.Request) bool { return r.AddNodeId != 0 }},
+	{"is_optional", AccessNode, func(r *wire.Request) bool { return r.IsOptional }},
 	{"remove_node_id", AccessNode, func(r *wire.Request) bool { return r.RemoveNodeId != 0 }},
 	{"other_shard_id", AccessNode, func(r *wire.Request) bool { return r.OtherShardId != 0 }},
 }
