@@ -22,3 +22,19 @@ The periodic refresh also carries the IDs of removed nodes. A released node igno
 
 **Cost.** The first request to a tenant takes one more round trip. A leader that changed while the client was idle costs a redirect, which the periodic download sometimes saved.
 The first version listed all local replicas four times a second for these answers, as for the whole directory, which took a fifth of the CPU time of a node with 5,000 replicas. A lookup now visits only its own.
+
+## Measurements
+
+Six nodes and one process with 300 clients shared three cores of a busy host, with data on tmpfs. There were 10,000 shards and 9,000 tenants, and 1,000 uniform operations a second for 15 s, so nearly every request
+was its client's first to that tenant. One node was killed after 5 s. The builds of the client alternated against one cluster. 40,000 shards and 1,000 clients did not fit these cores, and are not measured.
+
+| | Whole directory, three runs | Lookups, three runs |
+| --- | --- | --- |
+| Bytes to connect, for each client | 0.8 to 1.3 MB, with retries | 9.2 to 9.4 KB |
+| Heap after connecting, for each client | 5.9 to 6.0 MB | 145 KB |
+| Slowest of 300 connections | 4.4 to 11.2 s | 0.2 to 0.6 s |
+| Failed operations of 15,000 | 627; 1,578; 0 | 0; 0; 0 |
+| Read p99 | 7.7 s; 8.4 s; 0.08 s | 1.4 s; 1.9 s; 1.2 s |
+
+One client alone had a p99 of 0.8 s through the same crash. The last run with the whole directory showed almost no effect of the crash, for an unknown reason; the killed node may have led few shards.
+The version that listed all local replicas lost 1,082 operations in one run.

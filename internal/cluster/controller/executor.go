@@ -13,13 +13,17 @@ import (
 )
 
 const (
-	actionTimeout     = time.Second
+	// maxPassDelay is how late a pass may be and still count the whole time since the last one.
+	maxPassDelay = time.Second
+	// actionConcurrency bounds the requests of one pass.
 	actionConcurrency = 128
 )
 
 // runPlacement plans and executes actions until ctx is done.
 func (s *session) runPlacement(ctx context.Context) {
 	runtime := s.config.Runtime
+	group := task.NewGroup(runtime)
+	defer group.Wait()
 	for previous := runtime.Now(); ; {
 		interval := s.placer.getPlanInterval(runtime.Now())
 		if runtime.WaitForTick(ctx, interval) != nil {
@@ -27,20 +31,27 @@ func (s *session) runPlacement(ctx context.Context) {
 		}
 		// The limit keeps a pause of this process from counting as the nodes' silence.
 		now := runtime.Now()
-		elapsed := min(now.Sub(previous), interval+actionTimeout)
+		elapsed := min(now.Sub(previous), interval+maxPassDelay)
 		previous = now
 		s.placer.isBalancingPaused.Store(s.limits.getSettings().GetBalancingPaused())
 		actions := s.placer.planPass(now, elapsed)
-		task.RunParallel(runtime, len(actions), actionConcurrency, func(index int) {
-			_ = s.executeAction(ctx, actions[index]) // A failed action is planned again.
-		})
+		if len(actions) > 0 {
+			group.Go(func() { s.executePass(ctx, actions) })
+		}
 	}
+}
+
+// executePass runs beside the later passes, so an overloaded leader can take as long as its action is pending, and delays no other shard.
+func (s *session) executePass(ctx context.Context, actions []placement.Action) {
+	ctx, cancel := s.config.Runtime.WithTimeout(ctx, pendingTimeout)
+	defer cancel()
+	task.RunParallel(s.config.Runtime, len(actions), actionConcurrency, func(index int) {
+		_ = s.executeAction(ctx, actions[index]) // A failed action is planned again.
+	})
 }
 
 // executeAction only starts the action. The leader completes it.
 func (s *session) executeAction(ctx context.Context, planned placement.Action) (err error) {
-	ctx, cancel := s.config.Runtime.WithTimeout(ctx, actionTimeout)
-	defer cancel()
 	key, level := planned.Descriptor.Span().Start, slog.LevelInfo
 	switch planned.Operation {
 	case wire.Operation_OPERATION_SPLIT:

@@ -3,6 +3,7 @@ package controller
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -99,4 +100,29 @@ func TestHotRangeMovesToNodesWithoutADataShardWhileAZoneIsDown(t *testing.T) {
 			copysets[id] = liveNodes
 		}
 	}
+}
+
+// The nodes differ twofold, and a saturated one copies slowly. A load of all keys begins some moves, and then 80% of a higher load go to the newest keys.
+func TestRecentKeysAreRelievedOnUnequalNodes(t *testing.T) {
+	const keyCount, tenantKeyCount, loadSeconds, layoutCount = 192e3, 8e3, 10, 24
+	var requestCount, refusedCount float64
+	for layout := range uint64(layoutCount) {
+		speeds := slices.Repeat([]float64{1, 1.5, 2}, 4)
+		rand.New(rand.NewPCG(layout, 1)).Shuffle(len(speeds), func(i, j int) { speeds[i], speeds[j] = speeds[j], speeds[i] })
+		m := newTimedModel(t, modelWorkload{
+			zoneSize: 4, shardCount: 24, nodeCapacity: 600, speeds: speeds, valueScale: 12, copyContention: 0.85, keyCount: keyCount,
+			computeRateBelow: func(number, seconds float64) float64 {
+				age := min(max(keyCount-number, 0), tenantKeyCount) / tenantKeyCount
+				if seconds < loadSeconds {
+					return 2000 * (1 - age)
+				}
+				return 4000 * (0.2*(1-age) + 0.8*(math.Exp(-10*age)-math.Exp(-10)))
+			},
+		})
+		m.run((loadSeconds + 30) * time.Second)
+		totals := m.run(30 * time.Second)
+		requestCount, refusedCount = requestCount+totals.requestCount, refusedCount+totals.refusedCount
+	}
+	t.Logf("%.2f%% refused after 30 s", 100*refusedCount/requestCount)
+	require.Less(t, refusedCount/requestCount, 0.001)
 }

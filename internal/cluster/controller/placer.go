@@ -72,6 +72,8 @@ func (p *placer) markPending(actions []placement.Action, now time.Time) {
 		entry.move.SetDestination(planned.Destination, now)
 		if planned.StartsCooldown {
 			entry.movedAt = now
+		} else if planned.EndsCooldown {
+			entry.movedAt = time.Time{}
 		}
 		switch planned.Operation {
 		case wire.Operation_OPERATION_CHANGE_REPLICAS:

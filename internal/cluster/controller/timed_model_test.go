@@ -36,6 +36,12 @@ type modelWorkload struct {
 	zoneSize, shardCount int
 	// nodeCapacity is the requests a second, for each node, that a replica set with even leaders can serve.
 	nodeCapacity float64
+	// speeds scales nodeCapacity for each node, and is nil for equal nodes.
+	speeds []float64
+	// valueScale multiplies modelValueBytes, and is 0 for 1.
+	valueScale float64
+	// copyContention is the part of modelCopyRate that a saturated leader loses.
+	copyContention float64
 	// The initial shards hold equal parts of keyCount keys. The last one gets insertRate more each second.
 	keyCount, insertRate float64
 	// computeRateBelow returns the requests a second for the keys below number.
@@ -81,6 +87,7 @@ type modelNode struct {
 	agent            *agent.Agent
 	led              []*modelShard
 	stats            store.Stats
+	capacity         float64
 	cost             float64
 	copyCount        int
 	cpuTime          time.Duration
@@ -92,8 +99,11 @@ func newTimedModel(t *testing.T, workload modelWorkload) *timedModel {
 	plan := makePlan(t, workload.shardCount, workload.zoneSize, workload.zoneSize, workload.zoneSize)
 	m := &timedModel{modelWorkload: workload, t: t, random: rand.New(rand.NewPCG(1, 2)), cluster: loadPlan(plan, 1)}
 	m.placer = placer{cluster: m.cluster, lastInitialShard: math.MaxUint64} // The model has no merges.
-	for _, member := range plan.Nodes {
-		node := &modelNode{model: m, member: member}
+	for index, member := range plan.Nodes {
+		node := &modelNode{model: m, member: member, capacity: workload.nodeCapacity}
+		if workload.speeds != nil {
+			node.capacity *= workload.speeds[index]
+		}
 		node.agent = agent.New(agent.Config{Node: member, Store: node, Engine: node, Runtime: m,
 			ReadCPUTime: func() (time.Duration, time.Duration) { return node.cpuTime, node.cpuTime }})
 		m.nodes = append(m.nodes, node)
@@ -192,10 +202,10 @@ func (m *timedModel) serveRequests() {
 	}
 	previousRefusedCount := m.refusedCount
 	for _, node := range m.nodes {
-		node.cpuTime += time.Duration(min(1, node.cost/m.nodeCapacity) * float64(modelStep))
+		node.cpuTime += time.Duration(min(1, node.cost/node.capacity) * float64(modelStep))
 		for _, shard := range node.led {
 			count := shard.rate * modelStep.Seconds()
-			refusedCount := count * max(0, 1-m.nodeCapacity/node.cost)
+			refusedCount := count * max(0, 1-node.capacity/node.cost)
 			shard.requestCount += count - refusedCount
 			node.stats.Requests += uint64(count)
 			node.stats.OverloadedRequests += uint64(refusedCount)
@@ -218,6 +228,11 @@ func (m *timedModel) applyAction(planned placement.Action) {
 		}
 		return
 	case planned.Descriptor.Generation != descriptor.Generation:
+	case planned.Operation == wire.Operation_OPERATION_CHANGE_REPLICAS && planned.Add == 0:
+		next := descriptor.CloneVT()
+		catalogtest.ChangeReplicas(next, 0, planned.Remove)
+		m.setRoute(shard, next, leader)
+		shard.remainingBytes = 0
 	case planned.Operation == wire.Operation_OPERATION_SPLIT:
 		planned.Other = keyspace.ShardID(len(m.shards) + 1)
 		left, right := placement.SplitDescriptor(descriptor, planned.SplitKey, uint64(planned.Other))
@@ -242,7 +257,9 @@ func (m *timedModel) continueCopies() {
 			continue
 		}
 		leader := shard.route.LeaderNodeId
-		if shard.remainingBytes -= modelCopyRate * modelStep.Seconds() / float64(m.nodes[leader-1].copyCount); shard.remainingBytes <= 0 {
+		sender := m.nodes[leader-1]
+		copyRate := modelCopyRate * (1 - m.copyContention*min(1, sender.cost/sender.capacity))
+		if shard.remainingBytes -= copyRate * modelStep.Seconds() / float64(max(sender.copyCount, 1)); shard.remainingBytes <= 0 {
 			next := shard.route.Shard.CloneVT()
 			catalogtest.ChangeReplicas(next, 0, shard.change.Remove)
 			learner := next.FindByNode(shard.change.Add)
@@ -261,7 +278,7 @@ func (m *timedModel) computeSize(start, end float64) float64 {
 	for seconds := now; seconds > max(0, now-modelRetentionSeconds); seconds-- {
 		versionCount += modelWriteShare * (m.computeRateBelow(end, seconds) - m.computeRateBelow(start, seconds))
 	}
-	return versionCount * modelValueBytes
+	return versionCount * modelValueBytes * max(m.valueScale, 1)
 }
 
 // reportIfDue has the timing of Agent.Run.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // Balancing and merges use at most half of the limits on copies, so that a repair never waits for them.
@@ -55,6 +56,21 @@ func (p *planner) startMove(shard *ShardView, members []*nodeLoad, startsCooldow
 		shard.Destination[index] = node.ID
 	}
 	p.continueMove(shard)
+}
+
+// splitMovingShard ends the move of a shard that has become too hot for any node, by a split. Its copies would be slow, because their
+// sender is saturated, and would relieve nothing. A learner leaves first. The halves are free to move to different nodes.
+func (p *planner) splitMovingShard(shard *ShardView) {
+	key := shard.Load.findMiddleKey()
+	if shard.Destination == nil || key == nil || shard.Load.Rate <= max(p.Policy.BusyRate, hotRateRatio*max(p.meanRate, shard.Nodes.relievedRate)) {
+		return
+	}
+	switch changing := findChangingReplica(shard.Descriptor); {
+	case changing == nil:
+		p.emit(shard, Action{Operation: wire.Operation_OPERATION_SPLIT, SplitKey: key, EndsCooldown: true})
+	case changing.Role == wire.Role_ROLE_LEARNER:
+		p.emitChange(shard, 0, changing.Node())
+	}
 }
 
 // continueMove plans the next step toward the shard's destination. The leadership goes there as soon

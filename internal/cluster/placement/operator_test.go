@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -38,4 +39,21 @@ func TestOnlyNodesThatNoRecoveryInvolvesBalanceTheirReplicas(t *testing.T) {
 	m.Nodes[2].IsCatchingUp, m.Nodes[3].IsCatchingUp = false, false
 	m.converge(t)
 	require.Less(t, m.countReplicas(1), firstCount)
+}
+
+func TestShardThatBecomesTooHotSplitsInsteadOfMoving(t *testing.T) {
+	m := newModel(t, 12, 2, 2, 2)
+	shard := &m.Shards[1]
+	descriptor, middle := shard.Descriptor, keyspace.Key(append(slices.Clip(shard.Descriptor.StartKey), 'm'))
+	shard.Destination = []keyspace.NodeID{2, 4, 6}
+	shard.Load.Parts = []*wire.LoadPart{{StartKey: descriptor.StartKey, SampleCount: 64}, {StartKey: middle, SampleCount: 64}}
+	descriptor.Replicas = append(descriptor.Replicas, &wire.Replica{NodeId: 2, ReplicaId: 4, Role: wire.Role_ROLE_LEARNER, ReplacesNodeId: 1})
+	planShard := func(rate float64) []Action {
+		shard.Load.Rate = rate
+		return slices.DeleteFunc(m.plan(), func(planned Action) bool { return planned.Descriptor != descriptor })
+	}
+	require.Empty(t, planShard(DefaultBusyRate))
+	require.Equal(t, []Action{{Operation: wire.Operation_OPERATION_CHANGE_REPLICAS, Descriptor: descriptor, Remove: 2, Destination: shard.Destination}}, planShard(5000))
+	descriptor.Replicas = descriptor.Replicas[:3]
+	require.Equal(t, []Action{{Operation: wire.Operation_OPERATION_SPLIT, Descriptor: descriptor, SplitKey: middle, EndsCooldown: true}}, planShard(5000))
 }

@@ -124,9 +124,11 @@ type Action struct {
 	Destination []keyspace.NodeID
 	// StartsCooldown is set for the first step of a move, unless that fills a node.
 	StartsCooldown bool
-	SplitKey       keyspace.Key
 	// IsOptional is set for a transfer that only balances load.
 	IsOptional bool
+	// EndsCooldown is set for a split that ends a move.
+	EndsCooldown bool
+	SplitKey     keyspace.Key
 	// IsRequested is set for a split that a client asked for.
 	IsRequested bool
 	// Other is the right shard of a merge. For a split, the executor allocates it.
@@ -191,6 +193,9 @@ type zoneNodes struct {
 func PlanActions(input Input) []Action {
 	p := newPlanner(input)
 	p.visitReadyShards(p.drainLeader)
+	if !input.IsBalancingPaused {
+		p.visitReadyShards(p.splitMovingShard)
+	}
 	p.planRepairs()
 	p.visitReadyShards(p.continueMove)
 	p.planSplits(p.selectSizeSplitKey)

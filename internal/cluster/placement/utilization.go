@@ -75,12 +75,12 @@ type MeasuredNode struct {
 	Utilization Utilization
 }
 
-// MeasureReplicaSet takes the cluster's mean rate for each node.
+// MeasureReplicaSet takes the cluster's mean rate for each node. A learner takes no load, so adding one must not make the shard look relieved.
 func MeasureReplicaSet(descriptor *wire.Descriptor, nodes map[keyspace.NodeID]MeasuredNode, clusterRate float64) (load ReplicaSetLoad) {
 	var mean Utilization
 	var meanRate, nodeCount, healthyCount float64
 	for _, replica := range descriptor.Replicas {
-		if node, isMeasured := nodes[replica.Node()]; isMeasured {
+		if node, isMeasured := nodes[replica.Node()]; isMeasured && replica.Role != wire.Role_ROLE_LEARNER {
 			metrics := node.Metrics
 			if metrics.GetDegradation() == nil {
 				healthyCount++

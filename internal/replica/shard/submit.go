@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"slices"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/base/keyspace"
@@ -37,6 +38,9 @@ func (r *Replica) submitToLeader(call *Call) {
 		r.confirmRead(call)
 	case request.Operation == wire.Operation_OPERATION_TRANSFER_LEADER:
 		r.transferOnRequest(call)
+	case isDescriptorChange(request.Operation):
+		// A split or a move relieves an overloaded shard, so it must not expire behind the writes that cause the overload.
+		l.writes = slices.Insert(l.writes, 0, call)
 	default:
 		l.writes = append(l.writes, call)
 	}
