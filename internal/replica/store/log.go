@@ -17,6 +17,8 @@ const peakSyncDuration = time.Second
 // syncer is the only task that writes the log to disk. One pass syncs whatever all workers have appended.
 type syncer struct {
 	trigger *task.Trigger
+	// spareTrigger syncs the files of the log's next segments, for which no write then waits.
+	spareTrigger *task.Trigger
 	// startedAt is the monotonic time, plus one, at which the pass in progress began; 0 between passes.
 	startedAt atomic.Int64
 	// tickedAt is the monotonic time of the last tick. A longer gap than maxTickGap after it is a pause of the process, and not of the disk.
@@ -117,7 +119,12 @@ func (s *Store) syncLog() {
 		}
 		s.heartbeats.retryBlockedCalls()
 	}
-	s.check(s.truncator.truncateIfDue())
+	if !s.check(s.truncator.truncateIfDue()) {
+		return
+	}
+	if needsSync, err := s.config.Log.PrepareSpare(); s.check(err) && needsSync {
+		s.syncer.spareTrigger.Fire()
+	}
 }
 
 // syncWithRecords syncs the log, and then permits acknowledgements of that. A record is nil if it has not changed.

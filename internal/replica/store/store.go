@@ -184,6 +184,7 @@ func Open(config Config) (*Store, error) {
 		resume: func(response envelope) { s.findWorker(response.shard).resumeFollower(response) },
 	}
 	s.syncer.trigger = task.NewTrigger(s.tasks, s.syncLog)
+	s.syncer.spareTrigger = task.NewTrigger(s.tasks, func() { s.check(config.Log.SyncSpares()) })
 	s.ticker.store, s.ticker.trigger = s, task.NewTrigger(s.tasks, s.ticker.runTicks)
 	s.truncator = &logTruncator{
 		log: config.Log, engine: config.Engine, registry: &s.registry, space: config.Space,

@@ -76,8 +76,8 @@ type Options struct {
 	Abort func(error)
 }
 
-// Log is safe for concurrent use, except that calls of Sync, Truncate and Close
-// must not overlap. After an I/O error or a checksum mismatch, those three only
+// Log is safe for concurrent use, except that calls of Sync, PrepareSpare, Truncate and Close
+// must not overlap. After an I/O error or a checksum mismatch, those four only
 // return that error.
 type Log struct {
 	fs           vfs.FS
@@ -93,7 +93,7 @@ type Log struct {
 	// Only the caller of Sync, Truncate and Close uses these.
 	directoryLock io.Closer
 	manifestFile  vfs.File
-	spares        []*segment // recycled files with durable names, numbered consecutively after the active segment
+	spares        []*segment // files for the next segments, numbered consecutively after the active segment
 	freeBuffer    []byte
 	truncateCount int // calls of Truncate since the last segment switch
 
@@ -104,7 +104,9 @@ type Log struct {
 	pending       frame
 	needsSync     bool     // pending holds more than changes of Commit
 	releaseGroups []*Group // groups that released entries which were not synced yet
-	err           error
+	// unsyncedSpares were added since the last SyncSpares began.
+	unsyncedSpares []*segment
+	err            error
 }
 
 // CheckExists returns an error if Open would create a new log in directory.

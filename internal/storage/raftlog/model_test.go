@@ -122,6 +122,18 @@ func (m *modelMachine) drawEntries(previousIndex, term uint64) (entries []*raftp
 	return entries
 }
 
+// prepareSpare may stop before either of its steps, as when the task that syncs the spares is behind.
+func (m *modelMachine) prepareSpare() (err error) {
+	stepCount := rapid.IntRange(0, 2).Draw(m.t, "spare steps")
+	if stepCount > 0 {
+		_, err = m.log.PrepareSpare()
+	}
+	if stepCount > 1 && err == nil {
+		err = m.log.SyncSpares()
+	}
+	return err
+}
+
 // write calls Sync a few times, with mutations in between, and then perhaps Truncate.
 func (m *modelMachine) write() (err error) {
 	m.interleave = true
@@ -129,6 +141,9 @@ func (m *modelMachine) write() (err error) {
 	for range rapid.IntRange(1, 8).Draw(m.t, "sync count") {
 		m.mutate()
 		if _, err := m.log.Sync(); err != nil {
+			return err
+		}
+		if err := m.prepareSpare(); err != nil {
 			return err
 		}
 	}

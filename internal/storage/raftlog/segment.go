@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sort"
 	"strconv"
 	"strings"
@@ -26,10 +27,6 @@ const (
 	// maxLinkedPrewritingFrameBytes replaces it in a segment that the engine keeps. While the data grows, every
 	// segment is new, and only up to this size are the zeros fewer bytes than the metadata that they save.
 	maxLinkedPrewritingFrameBytes = 2 * blockBytes
-	// maxSpareCount bounds the files that wait to be recycled: over 2 s of writes at 100 MB/s by default.
-	maxSpareCount = 16
-	// idleTruncateCount calls of Truncate with no segment switch reduce the spares to one.
-	idleTruncateCount = 16
 )
 
 // segment is a file of consecutive frames. The file has its final size before
@@ -47,6 +44,8 @@ type segment struct {
 	usedBytes      int64                    // the end of the last frame; usedBytes <= allocatedBytes
 	allocatedBytes int64                    // the file has no hole below; allocatedBytes <= fileBytes
 
+	// isDurable is set once the name and the size of a spare are synced.
+	isDurable atomic.Bool
 	// referenceCount is 1 for the log plus 1 for each read in progress. The file is closed at 0.
 	referenceCount atomic.Int32
 }
@@ -120,40 +119,21 @@ func (l *Log) openSegment(number uint64) (*segment, error) {
 	return opened, nil
 }
 
-// getNextSegmentNumber returns the number that follows the segments and the spares.
-func (l *Log) getNextSegmentNumber() uint64 {
-	if len(l.segments) == 0 {
-		return 1
-	}
-	return l.segments[len(l.segments)-1].number + uint64(len(l.spares)) + 1
-}
-
-// resizeSegment extends the file to fileBytes, leaving a hole.
-func (l *Log) resizeSegment(target *segment, fileBytes int64) error {
-	l.size.Add(fileBytes - target.fileBytes)
-	target.fileBytes = fileBytes
-	return writeDurably(target.file, make([]byte, blockBytes), fileBytes-blockBytes)
-}
-
-// switchSegment makes a segment with space for first the active one. With a
-// spare at hand, that costs one sync of the manifest and no directory change.
+// switchSegment makes a segment with space for first the active one. After
+// PrepareSpare and SyncSpares, that costs one sync of the manifest and no directory change.
 func (l *Log) switchSegment(first *frame) error {
-	if len(l.spares) == 0 {
-		if err := l.recycleValueFiles(); err != nil {
-			return err
-		}
-	}
-	if len(l.spares) == 0 {
-		if err := l.openSpare(0, 0); err != nil {
-			return err
-		}
+	if err := l.provideSpare(); err != nil {
+		return err
 	}
 	next := l.spares[0]
-	if fileBytes := max(l.segmentBytes, int64(len(first.data))); next.fileBytes < fileBytes {
-		if err := l.resizeSegment(next, fileBytes); err != nil {
+	isTooSmall := next.fileBytes < int64(len(first.data))
+	if isTooSmall {
+		if err := l.resizeSegment(next, int64(len(first.data))); err != nil {
 			return err
 		}
-		if err := durable.SyncDirectory(l.fs, l.directory); err != nil {
+	}
+	if isTooSmall || !next.isDurable.Load() {
+		if err := errors.Join(next.file.SyncData(), durable.SyncDirectory(l.fs, l.directory)); err != nil {
 			return err
 		}
 	}
@@ -161,6 +141,7 @@ func (l *Log) switchSegment(first *frame) error {
 	l.offerValues(next)
 	l.spares, l.truncateCount = l.spares[1:], 0
 	l.mutex.Lock()
+	l.unsyncedSpares = slices.DeleteFunc(l.unsyncedSpares, func(spare *segment) bool { return spare == next })
 	l.segments = append(l.segments, next)
 	l.mutex.Unlock()
 	return l.saveManifest(l.segments)
@@ -185,40 +166,10 @@ func (l *Log) dropSegments(count int) error {
 			return err
 		}
 	}
-	return durable.SyncDirectory(l.fs, l.directory)
-}
-
-func (l *Log) recycleSegment(dropped *segment) error {
-	number := l.getNextSegmentNumber()
-	if err := errors.Join(dropped.releaseReference(), l.fs.Rename(l.getSegmentPath(dropped.number), l.getSegmentPath(number))); err != nil {
-		return err
-	}
-	return l.openSpare(dropped.fileBytes, dropped.allocatedBytes)
-}
-
-// openSpare opens or creates the file with the next number.
-func (l *Log) openSpare(fileBytes, allocatedBytes int64) error {
-	spare, err := l.openSegment(l.getNextSegmentNumber())
-	if err != nil {
-		return err
-	}
-	spare.fileBytes, spare.allocatedBytes = fileBytes, allocatedBytes
-	l.spares = append(l.spares, spare)
-	return nil
+	return nil // Open deletes a dropped segment that a crash brings back.
 }
 
 func (l *Log) deleteSegment(dropped *segment) error {
 	l.size.Add(-dropped.fileBytes)
 	return errors.Join(dropped.releaseReference(), l.fs.Remove(l.getSegmentPath(dropped.number)))
-}
-
-// deleteIdleSpare gives back the space of one spare if the write rate no longer needs it.
-func (l *Log) deleteIdleSpare() error {
-	l.truncateCount++
-	if l.truncateCount < idleTruncateCount || len(l.spares) <= 1 {
-		return nil
-	}
-	last := l.spares[len(l.spares)-1]
-	l.spares = l.spares[:len(l.spares)-1]
-	return l.deleteSegment(last)
 }

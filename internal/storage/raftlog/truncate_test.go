@@ -94,6 +94,7 @@ func TestSparesAreReusedAndThenDeleted(t *testing.T) {
 	truncateLog(t, log, allowAll, 0)
 	require.EqualValues(t, (1+maxSpareCount)*testSegmentBytes, log.Size())
 
+	require.NoError(t, log.SyncSpares())
 	directorySyncCount = 0
 	syncEntries(t, group, 8*4, 10)
 	require.Zero(t, directorySyncCount)

@@ -6,12 +6,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/driftproof/driftproof/internal/base/durable"
 	"github.com/driftproof/driftproof/internal/storage/valuefile"
 )
-
-// recycledBatchCount is how many free value files share one sync of the directory.
-const recycledBatchCount = 4
 
 // LocateData returns where the log holds entry.Data. The result has no segment unless that entry is durable.
 func (g *Group) LocateData(entry *raftpb.Entry) valuefile.Location {
@@ -72,24 +68,4 @@ func (l *Log) getWriteCategory() vfs.DiskWriteCategory {
 		return "linked-segment"
 	}
 	return vfs.WriteCategoryUnspecified
-}
-
-// recycleValueFiles makes spares of former segments that the engine no longer needs.
-func (l *Log) recycleValueFiles() error {
-	for l.valueFiles != nil && len(l.spares) < recycledBatchCount {
-		isFound, err := l.valueFiles.Recycle(l.getSegmentPath(l.getNextSegmentNumber()), l.segmentBytes)
-		if err != nil {
-			return err
-		} else if !isFound {
-			break
-		}
-		l.size.Add(l.segmentBytes)
-		if err := l.openSpare(l.segmentBytes, l.segmentBytes); err != nil {
-			return err
-		}
-	}
-	if len(l.spares) == 0 {
-		return nil
-	}
-	return durable.SyncDirectory(l.fs, l.directory)
 }
