@@ -267,6 +267,10 @@ var ruleSafeguards = []safeguard{
 		edits: []edit{replace("!routeReaches(response.Route, span.End)", "false")},
 	},
 	{
+		name: "G6-sweep-skips-open-record", guard: test{"internal/storage/mvcc", "TestSweepDuringExtensionOfRecordLosesNoWrite"}, expected: `the sweep lost an indexed write`,
+		edits: []edit{replace("i.isExtending", "false")},
+	},
+	{
 		name: "G4-stale-sweep", guard: test{"internal/storage/mvcc", "TestSweepPlannedBeforeImportIsDropped"}, expected: `a stale sweep was committed`,
 		edits: []edit{replace("e.garbage.find(s.shard) != s.index || ", "")},
 	},

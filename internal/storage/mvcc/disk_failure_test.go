@@ -55,12 +55,13 @@ func createSeparatedData(t *testing.T) (directory string) {
 	directory = t.TempDir()
 	f, _ := openWithFatalCounter(t, vfs.Default, directory)
 	f.write(func(batch *Batch) { batch.PutState(makeState(testShard, keyspace.FullSpan(), 1)) })
-	// One batch for each write keeps the garbage index, which Open reads, out of the blob file.
 	for number := range separatedKeyCount {
 		f.put(formatKey(number), 1, makeSeparatedValue(number))
 		if number%2 == 1 {
 			f.put(formatKey(number), 2, nil)
 		}
+		// Short records keep the garbage index, which Open reads, out of the blob file.
+		f.garbage.find(testShard).closeRecords()
 	}
 	require.NoError(t, f.Close())
 	return directory

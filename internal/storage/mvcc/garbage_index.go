@@ -19,6 +19,9 @@ import (
 //	key    'g' shard, sequence number of the first write
 //	value  highest timestamp, then for each write its length-prefixed seek key and predecessor
 //
+// A batch has few writes of each shard, so it extends the last record while that is small. The flush drops the
+// shorter forms, and compactions and sweeps handle one key for several writes.
+//
 // A rescan record replaces the writes that a split or merge left in another shard's queue, or covers the held index
 // of a hold that has ended. It counts as one write:
 //
@@ -28,6 +31,8 @@ const (
 	recordHeaderBytes = 8
 	// maxRecordBytes ends a record, so that a large batch is swept in several steps.
 	maxRecordBytes = 8 << 10
+	// maxOpenRecordBytes bounds a record that batches extend. Each of them copies all of it into the memtable.
+	maxOpenRecordBytes = 512
 )
 
 // garbageIndex holds the bounds of one shard's queue, so that a sweep never iterates over the
@@ -37,6 +42,53 @@ type garbageIndex struct {
 	head, tail atomic.Uint64
 	// reserved also counts the writes of a batch that is being committed.
 	reserved atomic.Uint64
+
+	// lastRecord is the value of the record at lastSequence if isOpen is set. Both belong to the shard's writer.
+	lastRecord   []byte
+	lastSequence uint64
+
+	mutex sync.Mutex
+	// isOpen permits the next batch to extend the last record. isExtending is set until that batch is committed.
+	isOpen, isExtending bool
+}
+
+// closeRecords returns the end of the records that no batch will change.
+func (i *garbageIndex) closeRecords() uint64 {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	i.isOpen = false
+	// safeguard: G6-sweep-skips-open-record
+	if i.isExtending {
+		return i.lastSequence
+	}
+	return i.tail.Load()
+}
+
+// extendLastRecord appends the writes of record to lastRecord, if that is open and has space for them.
+func (i *garbageIndex) extendLastRecord(record []byte) bool {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	fits := i.isOpen && record[recordHeaderBytes] != rescanMarker && len(i.lastRecord)+len(record)-recordHeaderBytes <= maxOpenRecordBytes
+	if i.isOpen = false; fits {
+		i.lastRecord, i.isExtending = append(i.lastRecord, record[recordHeaderBytes:]...), true
+		raiseHighest(i.lastRecord, binary.BigEndian.Uint64(record))
+	}
+	return fits
+}
+
+// publishRecord offers a committed record, which has the writes [sequence, tail), to sweeps and to the next batch.
+func (i *garbageIndex) publishRecord(record []byte, sequence, tail uint64) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	i.tail.Store(tail)
+	i.isOpen, i.isExtending = record[recordHeaderBytes] != rescanMarker && len(record) < maxOpenRecordBytes, false
+	if i.isOpen {
+		i.lastRecord, i.lastSequence = append(i.lastRecord[:0], record...), sequence
+	}
+}
+
+func raiseHighest(record []byte, timestamp uint64) {
+	binary.BigEndian.PutUint64(record, max(binary.BigEndian.Uint64(record), timestamp))
 }
 
 // garbageIndexes maps shards to their queues. Replacing a shard's data replaces its garbageIndex,
@@ -160,11 +212,18 @@ func removePredecessors(value []byte) ([]byte, error) {
 	if err != nil || record.rescan != nil {
 		return value, err
 	}
-	result := append(make([]byte, 0, len(value)), value[:recordHeaderBytes]...)
-	for _, write := range record.writes {
-		result = predecessor{}.appendField(appendField(result, write.seekKey))
+	for index := range record.writes {
+		record.writes[index].previous = predecessor{}
 	}
-	return result, nil
+	return encodeRecord(record.highest, record.writes), nil
+}
+
+func encodeRecord(highest hlc.Timestamp, writes []indexedWrite) []byte {
+	value := binary.BigEndian.AppendUint64(nil, uint64(highest))
+	for _, write := range writes {
+		value = write.previous.appendField(appendField(value, write.seekKey))
+	}
+	return value
 }
 
 // isValid also checks the timestamps, which could otherwise make a sweep delete a version that a read needs.
@@ -189,9 +248,10 @@ type pendingRecord struct {
 	start, end int
 	writeCount uint64
 	isRescan   bool
-	// index and tail are set by writeRecords.
-	index *garbageIndex
-	tail  uint64
+	// writeRecords sets these. The stored value has the writes [sequence, tail).
+	index          *garbageIndex
+	value          []byte
+	sequence, tail uint64
 }
 
 func (g *garbageBuilder) add(shard keyspace.ShardID, prefix []byte, timestamp hlc.Timestamp, previous predecessor) {
@@ -204,8 +264,7 @@ func (g *garbageBuilder) add(shard keyspace.ShardID, prefix []byte, timestamp hl
 	record := &g.records[last]
 	g.values = binary.AppendUvarint(g.values, uint64(len(prefix)+seekSuffixBytes))
 	g.values = previous.appendField(appendSeekSuffix(append(g.values, prefix...), timestamp))
-	header := g.values[record.start:]
-	binary.BigEndian.PutUint64(header, max(binary.BigEndian.Uint64(header), uint64(timestamp)))
+	raiseHighest(g.values[record.start:], uint64(timestamp))
 	record.end = len(g.values)
 	record.writeCount++
 }
@@ -216,14 +275,19 @@ func (g *garbageBuilder) writeRecords(batch *Batch) {
 		record := &g.records[i]
 		record.index = batch.engine.garbage.getOrCreate(record.shard)
 		record.tail = record.index.reserved.Add(record.writeCount)
-		batch.set(makeRecordKey(record.shard, record.tail-record.writeCount), g.values[record.start:record.end])
+		record.sequence, record.value = record.tail-record.writeCount, g.values[record.start:record.end]
+		if record.index.extendLastRecord(record.value) {
+			record.sequence, record.value = record.index.lastSequence, record.index.lastRecord
+		}
+		batch.key = appendMetadataKey(batch.key[:0], tagGarbage, uint64(record.shard), record.sequence)
+		batch.set(batch.key, record.value)
 	}
 }
 
 // publishRecords offers the committed records to sweeps.
 func (g *garbageBuilder) publishRecords() (writeCount int64) {
 	for _, record := range g.records {
-		record.index.tail.Store(record.tail)
+		record.index.publishRecord(record.value, record.sequence, record.tail)
 		writeCount += int64(record.writeCount)
 	}
 	return writeCount

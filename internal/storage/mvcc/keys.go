@@ -228,7 +228,11 @@ func validateEntryKey(key []byte) error {
 // makeMetadataKey returns the key of tag and fixed-width fields. With a leading subset of the
 // fields, it is a lower bound of the keys that start with them.
 func makeMetadataKey(tag byte, fields ...uint64) []byte {
-	key := append(make([]byte, 0, 2+8*len(fields)), tag)
+	return appendMetadataKey(make([]byte, 0, 2+8*len(fields)), tag, fields...)
+}
+
+func appendMetadataKey(buffer []byte, tag byte, fields ...uint64) []byte {
+	key := append(buffer, tag)
 	for _, field := range fields {
 		key = binary.BigEndian.AppendUint64(key, field)
 	}

@@ -55,7 +55,7 @@ func (e *Engine) PlanSweep(shard keyspace.ShardID, span keyspace.Span, watermark
 	if index == nil {
 		return nil, nil
 	}
-	head, tail := index.head.Load(), index.tail.Load()
+	head, tail := index.head.Load(), index.closeRecords()
 	if head >= tail {
 		return nil, nil
 	}
@@ -77,7 +77,7 @@ func (s *Sweep) hasCapacity(writeCount int) bool {
 
 func (s *Sweep) pace() { s.engine.options.Pace(s.engine.backlog.getSweepUrgency()) }
 
-// planRecords consumes the first records that are wholly at or below watermark. A rescan record has steps of its own.
+// planRecords consumes the writes before the first that is above watermark. A rescan record has steps of its own.
 func (s *Sweep) planRecords(iterator *pebble.Iterator, watermark hlc.Timestamp) error {
 	var writes []indexedWrite
 	for isValid := iterator.First(); isValid && s.hasCapacity(len(writes)); isValid = iterator.Next() {
@@ -90,16 +90,27 @@ func (s *Sweep) planRecords(iterator *pebble.Iterator, watermark hlc.Timestamp) 
 		if err != nil {
 			return err
 		}
-		if record.highest > watermark || (record.rescan != nil && len(writes) > 0) {
-			break
-		}
-		if record.rescan != nil {
+		if record.rescan != nil && record.highest <= watermark && len(writes) == 0 {
 			return s.planRescan(iterator, record)
 		}
-		s.newHead = decodeMetadataField(iterator.Key(), 1) + uint64(len(record.writes)-len(writes))
-		writes = record.writes
+		remaining := record.writes[len(writes):]
+		for len(remaining) > 0 && decodeTimestamp(remaining[0].seekKey) <= watermark {
+			remaining = remaining[1:]
+		}
+		consumedCount := len(record.writes) - len(writes) - len(remaining)
+		if consumedCount == 0 {
+			break
+		}
+		s.newHead, writes = decodeMetadataField(iterator.Key(), 1)+uint64(consumedCount), record.writes[:len(writes)+consumedCount]
 		if err := s.consumeIndexEntry(iterator); err != nil {
 			return err
+		}
+		if len(remaining) > 0 {
+			// This shares the batch of the deletion, however full that is.
+			if err := s.indexUpdates[len(s.indexUpdates)-1].Set(makeRecordKey(s.shard, s.newHead), encodeRecord(record.highest, remaining), nil); err != nil {
+				return err
+			}
+			break
 		}
 	}
 	if err := iterator.Error(); err != nil {
