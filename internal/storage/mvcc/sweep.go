@@ -3,6 +3,7 @@ package mvcc
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -120,10 +121,12 @@ func (s *Sweep) planRecords(iterator *pebble.Iterator, watermark hlc.Timestamp) 
 	return s.planKeys(iterator, writes)
 }
 
-func (s *Sweep) planKeys(iterator *pebble.Iterator, writes []indexedWrite) error {
+func (s *Sweep) planKeys(iterator *pebble.Iterator, writes []indexedWrite) (err error) {
 	// Sorting groups the writes of each key, newest first.
 	slices.SortFunc(writes, func(a, b indexedWrite) int { return bytes.Compare(a.seekKey, b.seekKey) })
 	ranges := makeDataRanges(s.span)
+	inserts := insertRun{view: iterator, keys: makeSpanRange(tagVersion, s.span), minLength: minInsertRun}
+	defer func() { err = errors.Join(err, inserts.close()) }()
 	for len(writes) > 0 {
 		s.pace()
 		newest, writeCount := writes[0].seekKey, 1
@@ -132,11 +135,10 @@ func (s *Sweep) planKeys(iterator *pebble.Iterator, writes []indexedWrite) error
 		}
 		group := writes[:writeCount]
 		writes = writes[writeCount:]
-		var err error
 		switch {
 		case !slices.ContainsFunc(ranges, func(keys keyRange) bool { return keys.contains(newest) }):
 		case slices.ContainsFunc(group, func(write indexedWrite) bool { return write.previous.timestamp == 0 }):
-			err = s.planKey(iterator, newest, writeCount)
+			err = s.planKeyUnlessInserted(iterator, &inserts, newest, writeCount)
 		default:
 			err = s.deletePredecessors(group)
 		}
@@ -156,6 +158,16 @@ func (s *Sweep) deletePredecessors(writes []indexedWrite) error {
 		}
 	}
 	return nil
+}
+
+func (s *Sweep) planKeyUnlessInserted(iterator *pebble.Iterator, inserts *insertRun, seekKey []byte, writeCount int) error {
+	if isSkipped, err := inserts.skipKey(seekKey); isSkipped || err != nil {
+		return err
+	}
+	entryCount := s.deletions.countEntries()
+	err := s.planKey(iterator, seekKey, writeCount)
+	inserts.recordKey(s.deletions.countEntries() > entryCount)
+	return err
 }
 
 // planKey deletes the garbage left by writeCount writes of one key, of which seekKey finds the newest.
