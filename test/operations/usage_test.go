@@ -82,7 +82,10 @@ func TestUsageEqualsTheTotalsOfAScan(t *testing.T) {
 
 	requireCLI(t, cluster, "tenant delete acme")
 	requireCLI(t, cluster, "tenant create acme")
-	require.Regexp(t, `acme +3 +0 +0 +0 `, requireCLI(t, cluster, "tenant usage acme"))
+	successor, err := db.Tenant(ctx, "acme")
+	require.NoError(t, err)
+	require.NotEqual(t, tenant.Info().ID, successor.Info().ID)
+	require.Regexp(t, fmt.Sprintf(`acme +%d +0 +0 +0 `, successor.Info().ID), requireCLI(t, cluster, "tenant usage acme"))
 	require.Regexp(t, fmt.Sprintf(`acme +1 +%d +%d +%d .*\nempty +2 +0 +0 +0 `, expected[0], expected[1], expected[2]),
 		requireCLI(t, cluster, fmt.Sprintf("tenant usage --at %d", first.Timestamp)))
 	request := harness.Tenant{Name: "acme"}.MakeRequest(http.MethodGet, "/usage").AddParameter("at", first.Timestamp)
