@@ -232,11 +232,11 @@ func makeMetadataKey(tag byte, fields ...uint64) []byte {
 }
 
 func appendMetadataKey(buffer []byte, tag byte, fields ...uint64) []byte {
-	key := append(buffer, tag)
+	buffer = append(buffer, tag)
 	for _, field := range fields {
-		key = binary.BigEndian.AppendUint64(key, field)
+		buffer = binary.BigEndian.AppendUint64(buffer, field)
 	}
-	return append(key, 0)
+	return append(buffer, 0)
 }
 
 // decodeMetadataField returns the field at index of a key from makeMetadataKey.

@@ -45,11 +45,12 @@ func (r *insertRun) skipKey(seekKey []byte) (isSkipped bool, err error) {
 		c.state = c.iterator.NextWithLimit(c.raiseLimit())
 		isSkipped = !c.isPositioned() || !bytes.Equal(getPrefix(c.key), prefix)
 	}
-	if isSkipped {
+	switch {
+	case isSkipped:
 		r.length++
-	} else if r.length < 2*r.minLength {
+	case r.length < 2*r.minLength:
 		r.length, r.minLength = 0, 2*r.minLength
-	} else {
+	default:
 		r.length = 0
 	}
 	return isSkipped, c.iterator.Error()
