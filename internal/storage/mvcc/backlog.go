@@ -43,6 +43,8 @@ type backlog struct {
 	committed, flushing, flushed atomic.Int64
 	// sublevelCount is the depth of level 0 at the last SampleBacklog.
 	sublevelCount atomic.Int32
+	// exceedsFilterCache is set if the tables' filters did not fit in the block cache at the last SampleBacklog.
+	exceedsFilterCache atomic.Bool
 	// unsweptWriteCount is the writes committed less the writes swept since the last EndSweepPass.
 	unsweptWriteCount atomic.Int64
 	isSaturated       atomic.Bool
@@ -64,8 +66,12 @@ func (b *backlog) getFlushUrgency() float64 {
 	return computeUrgency(b.countUnflushedMemtables(), minUrgentMemtables, maxUrgentMemtables)
 }
 
-// SampleBacklog updates the urgency of compactions. It is called about once a second.
-func (e *Engine) SampleBacklog() { e.backlog.sublevelCount.Store(e.db.Metrics().Levels[0].Sublevels) }
+// SampleBacklog updates the urgency of compactions, and the use of filters. It is called about once a second.
+func (e *Engine) SampleBacklog() {
+	metrics := e.db.Metrics()
+	e.backlog.sublevelCount.Store(metrics.Levels[0].Sublevels)
+	e.backlog.exceedsFilterCache.Store(metrics.Table.Local.LiveSize/maxFilteredTableFactor > uint64(e.options.MemoryBytes))
+}
 
 // IsNearWriteStall reports whether level 0 had half of the depth at which Pebble stops all commits, at the last SampleBacklog.
 func (e *Engine) IsNearWriteStall() bool {

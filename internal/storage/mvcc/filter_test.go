@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/driftproof/driftproof/internal/base/hlc"
 )
 
 func TestGetOfAnAbsentKeySkipsTheBlocksOfTheLastLevel(t *testing.T) {
@@ -26,4 +28,20 @@ func TestGetOfAnAbsentKeySkipsTheBlocksOfTheLastLevel(t *testing.T) {
 	}
 	absentCount, presentCount := countMisses("%06d-absent"), countMisses("%06d")
 	require.Less(t, 10*absentCount, presentCount)
+}
+
+func TestGetReadsNoFilterOfALastLevelFarAboveTheMemory(t *testing.T) {
+	const memoryBytes, valueBytes = 64 << 10, 200
+	f := newFixture(t, Options{ManualFlush: true, MemoryBytes: memoryBytes})
+	f.write(func(batch *Batch) {
+		for index := range 2 * maxFilteredTableFactor * memoryBytes / valueBytes {
+			putVersion(batch, fmt.Sprintf("%06d", index), 1, makeNoise(hlc.Timestamp(index), valueBytes))
+		}
+	})
+	require.NoError(t, f.compactor.compactRanges(t.Context(), makeTagRange(tagVersion)))
+	f.get("000001-absent", 1)
+	require.EqualValues(t, 1, f.Metrics().Filter.Hits)
+	f.SampleBacklog()
+	f.get("000001-absent", 1)
+	require.EqualValues(t, 1, f.Metrics().Filter.Hits)
 }

@@ -16,6 +16,10 @@ import (
 // DefaultMemoryBytes is the default of Options.MemoryBytes.
 const DefaultMemoryBytes = 512 << 20
 
+// Gets use the last level's filters while the tables are at most maxFilteredTableFactor times the memory. Filters are about 1%
+// of the tables, and a filter that misses the cache costs far more than the block that it may save (journal/measurements/storage-cpu.md).
+const maxFilteredTableFactor = 16
+
 // Options configures an Engine. The zero value is valid.
 type Options struct {
 	// FS defaults to the operating system's file system.
@@ -122,7 +126,7 @@ func (e *Engine) makePebbleOptions() *pebble.Options {
 	}
 	options.Levels[0] = pebble.LevelOptions{
 		FilterPolicy:   bloom.FilterPolicy(10),
-		IndexBlockSize: 256 << 10,
+		IndexBlockSize: 32 << 10,
 	}
 	options.TargetFileSizes[0] = memtableBytes / 4
 	// An ingestion that is queued as a memtable returns before it is durable.
