@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"math/bits"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -55,8 +56,27 @@ func (b *Batch) isWorthSeparating(value []byte) bool {
 // isCompressible reports whether the start of value shrinks by a third, which outweighs the larger share of garbage in Pebble's files.
 func (b *Batch) isCompressible(value []byte) bool {
 	sample := value[:min(len(value), compressionSampleBytes)]
+	if looksRandom(sample) {
+		return false
+	}
 	b.scratch = snappy.Encode(b.scratch[:cap(b.scratch)], sample)
 	return 3*len(b.scratch) < 2*len(sample)
+}
+
+// looksRandom reports whether 64 evenly spaced bytes of data are about as diverse as random ones. Those have 57 distinct
+// values on average, base64 has 41, and text has about 25.
+func looksRandom(data []byte) bool {
+	const sampleCount, minDistinctCount = 64, 50
+	var seen [256 / 64]uint64
+	for index := range sampleCount {
+		value := data[index*len(data)/sampleCount]
+		seen[value/64] |= 1 << (value % 64)
+	}
+	distinctCount := 0
+	for _, word := range seen {
+		distinctCount += bits.OnesCount64(word)
+	}
+	return distinctCount >= minDistinctCount
 }
 
 // getValueLength returns the length of the current version's value without fetching it.

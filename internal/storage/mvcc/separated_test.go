@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"context"
+	"encoding/hex"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -320,5 +321,14 @@ func TestShortScanOfSeparatedValuesIsNotPaced(t *testing.T) {
 		paceCount = 0
 		f.read(func(reader *Reader) { scanAll(t, reader, keyspace.TenantSpan(testTenant), hlc.Max, limit) })
 		require.Equal(t, isPaced, paceCount > 0, "limit %d", limit)
+	}
+}
+
+func TestOnlyRandomValuesSkipTheTrialCompression(t *testing.T) {
+	for length := minEagerlySeparatedBytes; length <= compressionSampleBytes; length *= 4 {
+		noise := makeNoise(hlc.Timestamp(length), length)
+		require.True(t, looksRandom(noise))
+		require.False(t, looksRandom(hex.AppendEncode(nil, noise)))
+		require.False(t, looksRandom(append(noise, make([]byte, length)...)))
 	}
 }
