@@ -71,7 +71,7 @@ func (e *Engine) CleanValues(ctx context.Context, host CleanerHost) (retiredCoun
 		return 0, err
 	}
 	sealed := e.valueFiles.ListSealed()
-	if e.estimateGarbageRatio(sealed, c.isThorough()) <= c.computeStartRatio() {
+	if c.estimateGarbageRatio(sealed, c.isThorough()) <= c.computeStartRatio() {
 		return 0, nil
 	}
 	files, err := c.measureFiles(sealed)

@@ -12,6 +12,9 @@ const (
 	// These shares of garbage in the sealed files start and end a cycle. Each is above the share of the log's
 	// headers and keys, or every file would be copied.
 	busyStartRatio, idleStartRatio, idleEndRatio = 0.31, 0.16, 0.12
+	// Most values die soon after the retention, so each further byte of garbage saves copies. busyStartRatio rises to
+	// spaciousStartRatio as the headroom grows from tightHeadroom to spaciousHeadroom times the value files.
+	spaciousStartRatio, tightHeadroom, spaciousHeadroom = 0.5, 0.25, 1
 	// On a full disk even those headers are worth a copy. A packed file has none, so that happens once.
 	fullStartRatio, fullEndRatio = fullGarbageRatio, fullGarbageRatio / 2
 	// After puts have resumed, that cycle still empties the files with minResumedRatio of garbage while headroom is urgently missing.
@@ -36,6 +39,15 @@ func (c *cleaning) computeShortage() float64 {
 // isThorough reports that few puts arrive, so the log needs no free file and the disk has time for copies.
 func (c *cleaning) isThorough() bool { return c.engine.reclaimer.isIdle() || c.IsDiskFull() }
 
+// computeToleratedRatio returns the share of garbage that starts a cycle on a busy node without a shortage.
+func (c *cleaning) computeToleratedRatio() float64 {
+	if c.engine.options.SeparatesEagerly {
+		return busyStartRatio
+	}
+	headroom := float64(c.GetDiskHeadroom()) / float64(max(c.engine.valueFiles.Size(), 1))
+	return busyStartRatio + (spaciousStartRatio-busyStartRatio)*computeUrgency(headroom, tightHeadroom, spaciousHeadroom)
+}
+
 // computeStartRatio falls gradually as the disk fills, because each further byte of space costs more copies.
 func (c *cleaning) computeStartRatio() float64 {
 	if c.IsDiskFull() {
@@ -44,7 +56,7 @@ func (c *cleaning) computeStartRatio() float64 {
 	if c.isThorough() {
 		return idleStartRatio
 	}
-	return busyStartRatio - (busyStartRatio-idleStartRatio)*min(c.computeShortage()/urgentShortage, 1)
+	return c.computeToleratedRatio() - (busyStartRatio-idleStartRatio)*min(c.computeShortage()/urgentShortage, 1)
 }
 
 func (c *cleaning) computeStepRatio() float64 {
@@ -78,14 +90,16 @@ func (c *cleaning) chooseKeepBytes() int64 {
 		return 0
 	}
 	step := c.computeStepRatio()
-	return int64(min(uint64(float64(c.engine.valueFiles.Size())*step/(1-busyStartRatio+step)), c.GetDiskHeadroom()))
+	return int64(min(uint64(float64(c.engine.valueFiles.Size())*step/(1-c.computeToleratedRatio()+step)), c.GetDiskHeadroom()))
 }
 
 // estimateGarbageRatio returns the share of garbage in sealed.
 //
 // The counters miss values that were removed before their flush or before their file was sealed. Files that were
-// never measured therefore count as garbage too: wholly if isThorough, and otherwise by a third.
-func (e *Engine) estimateGarbageRatio(sealed []valuefile.SealedFile, isThorough bool) float64 {
+// never measured therefore count as garbage too: wholly if isThorough, and otherwise by a little more than starts a cycle.
+func (c *cleaning) estimateGarbageRatio(sealed []valuefile.SealedFile, isThorough bool) float64 {
+	const unmeasuredFactor = 1.075
+	e := c.engine
 	var totalBytes, unmeasuredBytes int64
 	garbageBytes := e.separated.removedBytes.Load()
 	for _, file := range sealed {
@@ -96,7 +110,7 @@ func (e *Engine) estimateGarbageRatio(sealed []valuefile.SealedFile, isThorough 
 		totalBytes, garbageBytes = totalBytes+file.Size, garbageBytes+file.Size-liveBytes
 	}
 	if !isThorough {
-		unmeasuredBytes /= 3
+		unmeasuredBytes = int64(float64(unmeasuredBytes) * unmeasuredFactor * c.computeToleratedRatio())
 	}
 	return float64(min(max(garbageBytes, unmeasuredBytes), totalBytes)) / float64(max(totalBytes, 1))
 }
@@ -105,10 +119,10 @@ func (c *cleaning) computeDiskUrgency() float64 {
 	return computeUrgency(c.computeShortage(), urgentShortage, 1)
 }
 
-// updateUrgency rises to 1 when the garbage is twice what starts a cycle, or the disk has no headroom.
+// updateUrgency rises to 1 when the garbage is busyStartRatio above what starts a cycle, or the disk has no headroom.
 func (c *cleaning) updateUrgency() {
-	garbageRatio := c.engine.estimateGarbageRatio(c.engine.valueFiles.ListSealed(), false)
-	c.urgency = max(computeUrgency(garbageRatio, busyStartRatio, 2*busyStartRatio), c.computeDiskUrgency())
+	garbageRatio, toleratedRatio := c.estimateGarbageRatio(c.engine.valueFiles.ListSealed(), false), c.computeToleratedRatio()
+	c.urgency = max(computeUrgency(garbageRatio, toleratedRatio, toleratedRatio+busyStartRatio), c.computeDiskUrgency())
 }
 
 func sumUsage(files []fileUsage) (totalBytes, garbageBytes int64) {

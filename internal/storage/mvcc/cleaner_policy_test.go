@@ -93,6 +93,15 @@ func TestCleanerFreesOnlyTheMissingHeadroom(t *testing.T) {
 	require.Zero(t, f.valueFiles.CountEmptiedBytes())
 }
 
+func TestCleanerCopiesLessOnASpaciousDisk(t *testing.T) {
+	f := newFixture(t, eagerOptions)
+	f.writeSegments(100, func(index int) bool { return index%5 < 2 })
+	f.options.SeparatesEagerly = false
+	initialBytes := f.valueFiles.Size()
+	require.Zero(t, f.cleanWithHost(f.makeLimitedHost(2*initialBytes)))
+	require.Positive(t, f.cleanWithHost(f.makeLimitedHost(initialBytes*5/4)))
+}
+
 func TestCleanerDoesNotFillTheDiskWhileAReaderPinsItsVictims(t *testing.T) {
 	f := newFixture(t, eagerOptions)
 	f.writeSegments(100, func(index int) bool { return index%2 == 0 })

@@ -48,8 +48,8 @@ type Options struct {
 	// on the calls made, as long as less than 128 MiB is written between flushes. It is for the
 	// simulator: without compactions, reads slow down with every flush (journal/measurements/storage-tuning.md).
 	ManualFlush bool
-	// SeparatesEagerly separates values from 64 bytes on, however small their share of the log. The cleaner then
-	// copies nearly all of them, so it is for tests, which reach the cleaner with little data (journal/decisions/value-files.md).
+	// SeparatesEagerly separates values from 64 bytes on, however small their share of the log, and keeps no more garbage on a spacious disk.
+	// The cleaner then copies nearly all of them, so it is for tests, which reach the cleaner with little data (journal/decisions/value-files.md).
 	SeparatesEagerly bool
 	// SimulateLatency, if set, is called before and after each Flush, after each ingestion and before the cleaner commits, on the
 	// caller's goroutine and without a lock. The simulator lets virtual time pass in it.
