@@ -93,8 +93,9 @@ func (l *overwriteLoad) readBatch(readCount int) {
 	})
 }
 
-func openOnDisk(b *testing.B, memoryBytes int64) *fixture {
-	engine, err := Open(b.TempDir(), Options{MemoryBytes: memoryBytes, Logger: slog.New(slog.DiscardHandler)})
+func openOnDisk(b *testing.B, options Options) *fixture {
+	options.Logger = slog.New(slog.DiscardHandler)
+	engine, err := Open(b.TempDir(), options)
 	require.NoError(b, err)
 	b.Cleanup(func() { require.NoError(b, engine.Close()) })
 	return &fixture{Engine: engine, t: b}
@@ -112,7 +113,7 @@ func BenchmarkOverwrites(b *testing.B) {
 	const batchWrites, retainedBytes = 16, 200 << 20
 	for _, size := range []struct{ keyCount, valueBytes int }{{200_000, 1024}, {60_000, 6656}} {
 		b.Run(fmt.Sprintf("value=%d", size.valueBytes), func(b *testing.B) {
-			load := newOverwriteLoad(openOnDisk(b, DefaultMemoryBytes), size.keyCount, size.valueBytes)
+			load := newOverwriteLoad(openOnDisk(b, Options{}), size.keyCount, size.valueBytes)
 			retention := hlc.Timestamp(retainedBytes / size.valueBytes)
 			var writeTime, readTime, sweepTime time.Duration
 			measure := func(total *time.Duration, work func()) {
@@ -145,7 +146,7 @@ func BenchmarkOverwrites(b *testing.B) {
 func BenchmarkGetHotKey(b *testing.B) {
 	for _, versionCount := range []hlc.Timestamp{1, 100_000} {
 		b.Run(fmt.Sprintf("versions=%d", versionCount), func(b *testing.B) {
-			f := openOnDisk(b, DefaultMemoryBytes)
+			f := openOnDisk(b, Options{})
 			for timestamp := range versionCount {
 				f.put("hot", timestamp+1, make([]byte, 1024))
 			}
@@ -161,7 +162,7 @@ func BenchmarkGetHotKey(b *testing.B) {
 }
 
 func BenchmarkScan(b *testing.B) {
-	load := newOverwriteLoad(openOnDisk(b, DefaultMemoryBytes), 200_000, 1024)
+	load := newOverwriteLoad(openOnDisk(b, Options{}), 200_000, 1024)
 	for range 2000 {
 		load.writeBatch(100)
 	}

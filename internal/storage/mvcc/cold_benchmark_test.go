@@ -16,7 +16,7 @@ import (
 // exceed the block cache. Loading them takes minutes and 4 GB. Run it on one core, with -benchtime 200000x.
 func BenchmarkGetBeyondCache(b *testing.B) {
 	const keyCount, tenantCount, batchWrites, readerGets = 30_000_000, 4, 100, 16
-	f := openOnDisk(b, parcelEngineBytes)
+	f := openOnDisk(b, Options{MemoryBytes: parcelEngineBytes})
 	source := rand.NewChaCha8([32]byte{})
 	random, noise, key := rand.New(source), make([]byte, 64+requestBytes), []byte{}
 	makeKey := func(index int) (keyspace.TenantID, []byte) {
@@ -38,6 +38,7 @@ func BenchmarkGetBeyondCache(b *testing.B) {
 	for f.Metrics().Compact.NumInProgress > 0 {
 		time.Sleep(time.Second)
 	}
+	f.SampleBacklog()
 	loadedCPU, _ := readProcessUsage(b)
 	for b.Loop() {
 		f.read(func(reader *Reader) {

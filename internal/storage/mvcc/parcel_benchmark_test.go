@@ -1,18 +1,25 @@
 package mvcc
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"math"
 	"math/rand/v2"
 	"runtime"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/driftproof/driftproof/internal/base/hlc"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/storage/raftlog"
+	"github.com/driftproof/driftproof/internal/storage/valuefile"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -34,14 +41,25 @@ type parcelLoad struct {
 	tenants    [parcelTenantCount + 1]parcelTenant
 	states     [parcelShardCount + 1]*wire.ShardState
 	clock      hlc.Timestamp
+	valueBytes int
+	// pending are the writes of the next batch. Each has the log entry whose index is its timestamp.
+	pending []parcelWrite
+	group   *raftlog.Group
+}
+
+type parcelWrite struct {
+	tenant  keyspace.TenantID
+	number  int
+	version Version
+	entry   *raftpb.Entry
 }
 
 // parcelTenant has the parcels [oldest, end), and hotCount keys that are never deleted.
 type parcelTenant struct{ oldest, end, hotCount int }
 
-func newParcelLoad(f *fixture, keyCount int) *parcelLoad {
+func newParcelLoad(f *fixture, group *raftlog.Group, keyCount, valueBytes int) *parcelLoad {
 	source := rand.NewChaCha8([32]byte{})
-	l := &parcelLoad{fixture: f, random: rand.New(source), noise: make([]byte, 4<<20)}
+	l := &parcelLoad{fixture: f, random: rand.New(source), noise: make([]byte, 4<<20), valueBytes: valueBytes, group: group}
 	_, _ = source.Read(l.noise)
 	for shard := range l.states {
 		l.states[shard] = makeState(keyspace.ShardID(shard), keyspace.FullSpan(), 0)
@@ -53,9 +71,10 @@ func newParcelLoad(f *fixture, keyCount int) *parcelLoad {
 		count := int(float64(keyCount) * math.Log1p(1/float64(id)) / math.Log(parcelTenantCount+1))
 		l.tenants[id] = parcelTenant{end: max(count*19/20, 3), hotCount: max(count/20, 1)}
 		for number := -l.tenants[id].hotCount; number < l.tenants[id].end; number++ {
-			f.write(func(batch *Batch) { l.putVersion(batch, id, number, false) })
+			if l.addWrite(id, number, false); len(l.pending) == parcelBatchWrites {
+				l.commitWrites()
+			}
 		}
-		l.waitForBackgroundWork()
 	}
 	return l
 }
@@ -94,43 +113,80 @@ func getParcelShard(tenant keyspace.TenantID) keyspace.ShardID {
 	return keyspace.ShardID(1 + uint64(binary.BigEndian.Uint32(keyspace.AppendKey(encoded[:0], tenant, nil)))*parcelShardCount>>32)
 }
 
-func (l *parcelLoad) putVersion(batch *Batch, tenant keyspace.TenantID, number int, isDeleted bool) {
+func (l *parcelLoad) addWrite(tenant keyspace.TenantID, number int, isDeleted bool) {
+	const entryHeaderBytes = 100
 	l.clock++
-	noise := l.noise[l.random.IntN(len(l.noise)/2):]
-	version := Version{Timestamp: l.clock, Deleted: isDeleted}
+	length := 0
 	if !isDeleted {
-		version.Value = noise[:min(int(1024*math.Exp(l.random.NormFloat64()-0.5)), 1<<20)]
+		length = min(int(float64(l.valueBytes)*math.Exp(l.random.NormFloat64()-0.5)), 1<<20)
 	}
-	batch.PutVersion(getParcelShard(tenant), tenant, l.makeKey(number), version, keyspace.RequestID(noise))
+	data := l.noise[l.random.IntN(len(l.noise)/2):][:entryHeaderBytes+length]
+	version := Version{Timestamp: l.clock, Deleted: isDeleted, Value: data[entryHeaderBytes:]}
+	l.pending = append(l.pending, parcelWrite{tenant, number, version, &raftpb.Entry{Index: new(uint64(l.clock)), Term: new(uint64(1)), Data: data}})
 }
 
-// runCycle commits one batch as a worker does, grouped by shard, and then reads.
-func (l *parcelLoad) runCycle() {
-	var tenantsByShard [parcelShardCount + 1][]keyspace.TenantID
-	for range parcelBatchWrites {
-		id := l.drawTenant()
-		tenantsByShard[getParcelShard(id)] = append(tenantsByShard[getParcelShard(id)], id)
+// commitWrites applies the pending writes as a worker does, grouped by shard.
+func (l *parcelLoad) commitWrites() {
+	if l.group != nil {
+		for _, write := range l.pending {
+			l.group.Append(nil, []*raftpb.Entry{write.entry})
+		}
+		_, err := l.log.Sync()
+		require.NoError(l.t, err)
+		l.group.Release(uint64(l.clock))
 	}
+	slices.SortStableFunc(l.pending, func(a, b parcelWrite) int { return cmp.Compare(getParcelShard(a.tenant), getParcelShard(b.tenant)) })
 	l.write(func(batch *Batch) {
-		for shard, ids := range tenantsByShard {
-			for _, id := range ids {
-				switch tenant, percentile := &l.tenants[id], l.random.IntN(100); {
-				case percentile >= 14:
-					l.putVersion(batch, id, l.drawNumber(*tenant), false)
-				case percentile >= 7 && tenant.end-tenant.oldest > 2:
-					l.putVersion(batch, id, tenant.oldest, true)
-					tenant.oldest++
-				default:
-					l.putVersion(batch, id, tenant.end, false)
-					tenant.end++
-				}
+		for index, write := range l.pending {
+			var location valuefile.Location
+			if l.group != nil {
+				location = l.group.LocateData(write.entry).LocatePart(write.entry.Data, write.version.Value)
 			}
-			if len(ids) > 0 {
+			shard := getParcelShard(write.tenant)
+			batch.PutLoggedVersion(shard, write.tenant, l.makeKey(write.number), write.version, keyspace.RequestID(write.entry.Data), location)
+			if index+1 == len(l.pending) || getParcelShard(l.pending[index+1].tenant) != shard {
 				l.states[shard].AppliedIndex, l.states[shard].Stamp = uint64(l.clock), uint64(l.clock)
 				batch.PutState(l.states[shard])
 			}
 		}
 	})
+	l.pending = l.pending[:0]
+	l.waitForBackgroundWork()
+}
+
+// cleanUp does what a node's periodic tasks do.
+func (l *parcelLoad) cleanUp(watermark hlc.Timestamp) {
+	for shard := range keyspace.ShardID(parcelShardCount + 1) {
+		l.sweepAll(shard, keyspace.FullSpan(), watermark)
+	}
+	l.SampleBacklog()
+	require.NoError(l.t, l.ReclaimSpace(context.Background()))
+	if l.group != nil {
+		indexes, err := l.ReadDurableIndexes()
+		require.NoError(l.t, err)
+		_, err = l.log.Truncate(func(raftlog.GroupID) uint64 { return indexes[1] }, raftlog.DefaultSegmentBytes)
+		require.NoError(l.t, err)
+		_, err = l.runCleaner()
+		require.NoError(l.t, err)
+	}
+}
+
+// runCycle commits one batch, and then reads.
+func (l *parcelLoad) runCycle() {
+	for range parcelBatchWrites {
+		id := l.drawTenant()
+		switch tenant, percentile := &l.tenants[id], l.random.IntN(100); {
+		case percentile >= 14:
+			l.addWrite(id, l.drawNumber(*tenant), false)
+		case percentile >= 7 && tenant.end-tenant.oldest > 2:
+			l.addWrite(id, tenant.oldest, true)
+			tenant.oldest++
+		default:
+			l.addWrite(id, tenant.end, false)
+			tenant.end++
+		}
+	}
+	l.commitWrites()
 	l.read(func(reader *Reader) {
 		for range parcelBatchGets {
 			id := l.drawTenant()
@@ -160,18 +216,66 @@ func (f *fixture) waitForBackgroundWork() {
 	}
 }
 
-// BenchmarkParcel measures the CPU time of a write with its share of gets, scans, sweeps, flushes and compactions, once the
-// history is full. The first shape is that of bench/run.sh parcel. The second has the fleet's retained versions for each key.
-// Run it on one core, with -benchtime 50000x.
+// countingFS counts the bytes written to its files. The kernel charges a process a whole folio for each dirtied block.
+type countingFS struct {
+	vfs.FS
+	byteCount *atomic.Int64
+}
+
+type countingFile struct {
+	vfs.File
+	byteCount *atomic.Int64
+}
+
+func (fs countingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := fs.FS.Create(name, category)
+	return countingFile{file, fs.byteCount}, err
+}
+
+func (fs countingFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := fs.FS.OpenReadWrite(name, category, options...)
+	return countingFile{file, fs.byteCount}, err
+}
+
+func (f countingFile) Write(data []byte) (int, error) {
+	f.byteCount.Add(int64(len(data)))
+	return f.File.Write(data)
+}
+
+func (f countingFile) WriteAt(data []byte, offset int64) (int, error) {
+	f.byteCount.Add(int64(len(data)))
+	return f.File.WriteAt(data, offset)
+}
+
+// BenchmarkParcel measures a write with its share of gets, scans, sweeps, flushes and compactions, once the history is full.
+// The short retention has the versions for each key of bench/run.sh parcel, and the default retention those of the fleet.
+// Large values also pass through a Raft log and the cleaner. Run it on one core, with -benchtime 50000x.
 func BenchmarkParcel(b *testing.B) {
 	const sweepsPerRetention = 15
 	for _, shape := range []struct {
-		name      string
-		keyCount  int
-		retention hlc.Timestamp
-	}{{"short-retention", 163_840, 280_000}, {"default-retention", 700_000, 420_000}} {
+		name                 string
+		keyCount, valueBytes int
+		retention            hlc.Timestamp
+		// warmupCount is in retention periods. The cleaner needs several to reach its steady state.
+		warmupCount float64
+	}{
+		{"short-retention", 163_840, 1024, 280_000, 1.25},
+		{"default-retention", 700_000, 1024, 420_000, 1.25},
+		{"large-short-retention", 60_000, 6656, 100_000, 6},
+		{"large-default-retention", 120_000, 6656, 72_000, 8},
+	} {
 		b.Run(shape.name, func(b *testing.B) {
-			load := newParcelLoad(openOnDisk(b, parcelEngineBytes), shape.keyCount)
+			fs := countingFS{vfs.Default, new(atomic.Int64)}
+			f := openOnDisk(b, Options{FS: fs, MemoryBytes: parcelEngineBytes})
+			var group *raftlog.Group
+			if shape.valueBytes > minSeparatedBytes {
+				var err error
+				f.log, err = raftlog.Open(b.TempDir(), raftlog.Options{FS: fs, ValueFiles: f.valueFiles})
+				require.NoError(b, err)
+				defer func() { require.NoError(b, f.log.Close()) }()
+				group = f.log.OpenGroup(raftlog.GroupID{})
+			}
+			load := newParcelLoad(f, group, shape.keyCount, shape.valueBytes)
 			var peakDiskBytes uint64
 			sweptAt, scanCredit, scannedTenant := load.clock, 0, keyspace.TenantID(0)
 			runIteration := func() {
@@ -179,29 +283,24 @@ func BenchmarkParcel(b *testing.B) {
 				for scanCredit += parcelBatchWrites * parcelScanBytes; scanCredit > 0; scanCredit -= load.scanTenant(scannedTenant) {
 					scannedTenant = 1 + (scannedTenant+6007)%parcelTenantCount
 				}
-				load.waitForBackgroundWork()
-				if load.clock-sweptAt < shape.retention/sweepsPerRetention {
-					return
+				if load.clock-sweptAt >= shape.retention/sweepsPerRetention {
+					sweptAt, peakDiskBytes = load.clock, max(peakDiskBytes, load.Metrics().DiskSpaceUsage()+uint64(load.valueFiles.Size()))
+					load.cleanUp(load.clock - min(shape.retention, load.clock))
 				}
-				sweptAt, peakDiskBytes = load.clock, max(peakDiskBytes, load.Metrics().DiskSpaceUsage())
-				for shard := range keyspace.ShardID(parcelShardCount + 1) {
-					load.sweepAll(shard, keyspace.FullSpan(), load.clock-min(shape.retention, load.clock))
-				}
-				load.SampleBacklog()
-				require.NoError(b, load.ReclaimSpace(context.Background()))
 			}
-			for end := load.clock + shape.retention*5/4; load.clock < end; {
+			for end := load.clock + hlc.Timestamp(shape.warmupCount*float64(shape.retention)); load.clock < end; {
 				runIteration()
 			}
-			startCPU, startBytes := readProcessUsage(b)
+			startBytes := fs.byteCount.Load()
+			startCPU, _ := readProcessUsage(b)
 			for b.Loop() {
 				runIteration()
 			}
-			writeCount := float64(b.N * parcelBatchWrites)
-			endCPU, endBytes := readProcessUsage(b)
+			endCPU, _ := readProcessUsage(b)
+			writeCount, bytesPerWrite := float64(b.N*parcelBatchWrites), 0.93*float64(shape.valueBytes) // A delete has no value.
 			b.ReportMetric(float64((endCPU-startCPU).Microseconds())/writeCount, "cpu-µs")
-			b.ReportMetric(float64(endBytes-startBytes)/writeCount/1024, "write-amp")
-			b.ReportMetric(float64(peakDiskBytes)/1024/(float64(shape.keyCount)+float64(shape.retention)), "peak-space-amp")
+			b.ReportMetric(float64(fs.byteCount.Load()-startBytes)/writeCount/bytesPerWrite, "write-amp")
+			b.ReportMetric(float64(peakDiskBytes)/(float64(shape.keyCount*shape.valueBytes)+float64(shape.retention)*bytesPerWrite), "peak-space-amp")
 		})
 	}
 }
