@@ -49,6 +49,13 @@ const maxUnflushedSeparatedBytes = 512 << 20
 // keysPerView bounds the time for which a scan that pauses pins memtables and obsolete tables.
 const keysPerView = 1 << 14
 
+// valueMeasurement is the result of the cleaner's last scan of the keys. It belongs to CleanValues.
+type valueMeasurement struct {
+	// liveBytesByFile has the files that were sealed then.
+	liveBytesByFile map[valuefile.ID]int64
+	keyCount        int64
+}
+
 // fileUsage is a sealed file with its live values.
 type fileUsage struct {
 	valuefile.SealedFile
@@ -160,11 +167,11 @@ func (c *cleaning) measureFiles(sealed []valuefile.SealedFile) ([]fileUsage, err
 		return nil, err
 	}
 	e.separated.removedBytes.Add(-removedBytes)
-	e.liveBytesByFile, e.measuredKeyCount = make(map[valuefile.ID]int64, len(sealed)), keyCount
+	e.measured = valueMeasurement{make(map[valuefile.ID]int64, len(sealed)), keyCount}
 	files := make([]fileUsage, len(sealed))
 	for index, file := range sealed {
 		files[index] = usageByFile[file.ID]
-		files[index].SealedFile, e.liveBytesByFile[file.ID] = file, files[index].liveBytes
+		files[index].SealedFile, e.measured.liveBytesByFile[file.ID] = file, files[index].liveBytes
 	}
 	return files, nil
 }

@@ -61,7 +61,7 @@ func (c *cleaning) computeStartRatio() float64 {
 
 func (c *cleaning) computeStepRatio() float64 {
 	e := c.engine
-	return min(max(float64(e.measuredKeyCount*freedBytesPerKey)/float64(max(e.valueFiles.Size(), 1)), minStepRatio), maxStepRatio)
+	return min(max(float64(e.measured.keyCount*freedBytesPerKey)/float64(max(e.valueFiles.Size(), 1)), minStepRatio), maxStepRatio)
 }
 
 func (c *cleaning) computeEndRatio() float64 {
@@ -103,7 +103,7 @@ func (c *cleaning) estimateGarbageRatio(sealed []valuefile.SealedFile, isThoroug
 	var totalBytes, unmeasuredBytes int64
 	garbageBytes := e.separated.removedBytes.Load()
 	for _, file := range sealed {
-		liveBytes, isMeasured := e.liveBytesByFile[file.ID]
+		liveBytes, isMeasured := e.measured.liveBytesByFile[file.ID]
 		if !isMeasured {
 			liveBytes, unmeasuredBytes = file.ReferencedBytes, unmeasuredBytes+file.Size
 		}

@@ -264,7 +264,7 @@ func TestCleanerFreesAFullDiskAndSurvivesRunningOutOfSpace(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, isWritable, retiredCount > 0)
 		require.Equal(t, sparseKeyCount/2, f.countIntactValues())
-		staged, err := f.fs.List(f.stagingDirectory)
+		staged, err := f.fs.List(f.staging.directory)
 		require.NoError(t, err)
 		require.Empty(t, staged)
 	}

@@ -133,7 +133,7 @@ func TestDifferentialImportEqualsItsSource(t *testing.T) {
 		_, stored := target.exportShard(testShard)
 		expected := predictDifferentialImport(decodeEntries(t, received), decodeEntries(t, stored))
 		require.NoError(t, target.stageDifference(shard, splitChunks(t, random, received)).Install(keyspace.FullSpan()))
-		staged, err := target.fs.List(target.stagingDirectory)
+		staged, err := target.fs.List(target.staging.directory)
 		require.NoError(t, err)
 		require.Empty(t, staged)
 		target.crash()

@@ -39,7 +39,7 @@ func (f *fixture) requireContent(expectedShard StoredShard, expectedChunks [][]b
 }
 
 func (f *fixture) requireNoStagedFiles() {
-	names, err := f.fs.List(f.stagingDirectory)
+	names, err := f.fs.List(f.staging.directory)
 	require.NoError(f.t, err)
 	require.Empty(f.t, names)
 }

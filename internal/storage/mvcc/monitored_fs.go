@@ -29,7 +29,7 @@ func (m monitoredFS) reportError(operation, path string, err error) error {
 		return err
 	case errors.Is(err, pebble.ErrCancelledCompaction):
 		return err // It is from waitForSpace.
-	case errors.Is(err, syscall.ENOSPC) && strings.HasPrefix(path, m.engine.stagingDirectory):
+	case errors.Is(err, syscall.ENOSPC) && strings.HasPrefix(path, m.engine.staging.directory):
 		return err // The import fails, and frees its space.
 	}
 	if _, hasPath := errors.AsType[*fs.PathError](err); !hasPath {

@@ -178,11 +178,3 @@ func (l pebbleLogger) Fatalf(format string, arguments ...any) {
 	_ = l.engine.fail(fmt.Errorf(format, arguments...))
 	l.engine.abort()
 }
-
-// abort requires that the engine has failed, and never returns.
-func (e *Engine) abort() {
-	if e.options.Abort != nil {
-		e.options.Abort(e.getFailure())
-	}
-	panic(e.getFailure())
-}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -33,7 +34,7 @@ func (s *tableStager) startRange(keys keyRange) error {
 		return err
 	}
 	e := s.engine
-	path := e.options.FS.PathJoin(e.stagingDirectory, fmt.Sprintf("%d.sst", e.stagedFileCount.Add(1)))
+	path := e.staging.makeTablePath()
 	file, err := e.pebbleOptions.FS.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
@@ -104,4 +105,22 @@ func (s *tableStager) removeFiles() error {
 	}
 	s.paths = nil
 	return err
+}
+
+// stagingArea is the directory of unfinished files, none of which outlives a restart.
+type stagingArea struct {
+	fs         vfs.FS
+	directory  string
+	tableCount atomic.Uint64
+}
+
+func (a *stagingArea) reset() error {
+	if err := a.fs.RemoveAll(a.directory); err != nil {
+		return err
+	}
+	return a.fs.MkdirAll(a.directory, 0o755)
+}
+
+func (a *stagingArea) makeTablePath() string {
+	return a.fs.PathJoin(a.directory, fmt.Sprintf("%d.sst", a.tableCount.Add(1)))
 }

@@ -11,9 +11,7 @@ import (
 // OpenExisting is Open for an engine that has been created and flushed. It refuses an incomplete directory, and leaves that unchanged.
 // Open would take a directory without Pebble's empty marker files for a new one, and delete its tables as obsolete.
 func OpenExisting(directory string, options Options) (*Engine, error) {
-	e := &Engine{options: options.withDefaults(directory), directory: directory, failed: make(chan struct{}), suspended: make(chan struct{})}
-	e.stagingDirectory = e.options.FS.PathJoin(directory, "staging")
-	e.pebbleOptions = e.makePebbleOptions()
+	e := newEngine(directory, options)
 	e.pebbleOptions.ReadOnly, e.pebbleOptions.DisableTableStats = true, true
 	err := verifyManifest(e.options.FS, directory)
 	if err == nil {
