@@ -1,5 +1,7 @@
 # Staying within `--memory`
 
+The budgets described here were replaced by [one rule](admission-queue.md).
+
 **Problem.** The limits on data in progress were fixed at 256 MiB each, whatever `--memory` was. gRPC requests and all results counted only after they had arrived,
 and unsent gRPC responses not at all. At `--memory 256MiB` the engine and the Go heap also had the whole budget, with nothing for the executable's 31 MiB.
 
