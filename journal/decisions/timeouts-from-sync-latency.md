@@ -37,6 +37,7 @@ the candidate's term, the vote, Raft's empty entry, the floor and the put. That 
 - Accepting slow successors for every handoff made things worse. The balancer's transfers each cost 10 s, and so did a node that found itself degraded one second before its equally slow peers did.
 - A degraded node that had been handed a locked shard passed it back at once, to the leader that could not learn the merge's outcome. It now keeps a shard during a merge.
   One long sync then did the same, so of two equal successors a leader no longer chooses its predecessor.
+- The durable `max_granted` first followed the same peak latency. After one stall it was 3 s ahead, so grants outlasted a second stall, which `TestRow14StalledMajorityRefusesWritesAtCeiling` showed. It now follows the shorter of the last two syncs.
 
 ## Not built
 

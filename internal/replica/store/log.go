@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -28,6 +29,8 @@ type syncer struct {
 	peakUntil   time.Duration
 	// lastLatency is the duration of the last pass that wrote anything, at most lease.MaxFastSyncLatency. It sizes batches.
 	lastLatency atomic.Int64
+	// recentLatencies are the durations of the last two such passes, without that limit.
+	recentLatencies [2]time.Duration
 	// isRecordDue asks the next pass to persist the peer record.
 	isRecordDue atomic.Bool
 	// recordWaiter, when set, is released by the next pass, which persists the peer record.
@@ -86,8 +89,8 @@ func (s *Store) syncLog() {
 	var destroyed []raftlog.GroupID
 	var record *wire.PeerRecord
 	if s.syncer.isRecordDue.Swap(false) || bootRecord != nil || waiter != nil {
-		now := s.config.Clock.Read()
-		s.peers.AllowForSyncLatency(s.syncer.getLatency(now), now)
+		// One stall says nothing about the next sync, and must not let grants outlast a further one.
+		s.peers.AllowForSyncLatency(slices.Min(s.syncer.recentLatencies[:]), s.config.Clock.Read())
 		record = s.peers.MakeRecord()
 		destroyed, record.TombstoneSum = s.tombstones.takeDestroyed()
 	}
@@ -105,6 +108,7 @@ func (s *Store) syncLog() {
 	if sequence > previous {
 		now := s.config.Clock.Read()
 		s.syncer.lastLatency.Store(int64(min(s.syncer.getSyncAge(now), lease.MaxFastSyncLatency)))
+		s.syncer.recentLatencies = [...]time.Duration{s.syncer.recentLatencies[1], s.syncer.getSyncAge(now)}
 		s.health.observeSync(s.syncer.getSyncAge(now), now)
 	}
 	s.counters.logSyncs.Add(uint64(sequence - previous))
