@@ -104,7 +104,7 @@ func (e *Engine) makePebbleOptions() *pebble.Options {
 		MemTableSize:                uint64(memtableBytes),
 		MemTableStopWritesThreshold: 4,
 		L0CompactionThreshold:       4,
-		LBaseMaxBytes:               8 * memtableBytes,
+		LBaseMaxBytes:               4 * memtableBytes,
 		L0StopWritesThreshold:       100,
 		MaxOpenFiles:                e.options.MaxOpenFiles - e.options.getOpenValueFileCount(),
 		BlockPropertyCollectors:     []func() pebble.BlockPropertyCollector{newSizeCollector},
