@@ -51,3 +51,22 @@ a page stops after 20,000 steps and returns a resume key. `TestScanPageWorkIsBou
 
 Point reads are not bounded in this way. A `Get` of a deleted and swept key passes that key's deletions until they are compacted,
 or, if there are over 1,000, until a range deletion over them is flushed.
+
+## Small batches
+
+A worker's batch has about twelve writes in eight shards, so two writes in three had a record of their own. Records and their deletions were two fifths of the
+entries that compactions rewrote. The first benchmark hid that with batches of 64.
+
+| Option | CPU of a write in `BenchmarkParcel/default-retention`, µs |
+| --- | --- |
+| A record for each shard and batch | 55.4 |
+| Write the last record again with the new entries, up to 255 bytes | 49.9 |
+| **Up to 512 bytes** | 47.4 |
+| Up to 1,024 bytes | 46.6, for twice the copying |
+| One key for all shards of a batch, sorted into records later | Not built. It changes the format, and recovery, imports and exports would have to know it |
+| Keep the entries in memory until a record is full | Not built. Pebble chooses when it flushes, so a crash would lose entries and leak their versions |
+
+The format is unchanged, and the index still lists each shard's writes in time order. A flush keeps only the longest form of a record.
+
+- A record may now span minutes, so a sweep consumes it up to the watermark, and stores the remainder under its own number in the same batch.
+- A sweep first closes the last record. It leaves out one that a batch in progress extends, whose new entries it would otherwise delete unread.

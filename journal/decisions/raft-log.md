@@ -124,3 +124,18 @@ then a restart and a power loss, lost the whole log. After the fix, 10,000 cases
 
 Twelve safeguards were removed one at a time. Two removals passed the suite in one run: syncing the manifest in `Open`
 before deleting files, and skipping the checkpoint of a group removed during `Truncate`. Each now has a test of its own.
+
+## Preparing the next segment
+
+While the engine keeps the segments, the log has no spare. A switch then synced the new file, the directory and the manifest before the frame, about five times a second
+at the goal for 6.5 KiB. Each truncation also synced the directory, on the same task.
+
+Once the active segment is half full, that task now creates or renames the next file, without a sync, and another task syncs the file and the directory. A switch to such a spare
+costs the manifest's sync alone. If the spare is not durable yet, the switch syncs it as before. The gain is a count of syncs: the disk was shared, so latencies said nothing.
+
+| Option | Why not |
+| --- | --- |
+| The other task also creates the file | Spares are numbered in order, so a switch would have to wait for it, and the package cannot block in the simulator |
+| It prepares the file under a temporary name | The rename still needs a sync of the directory |
+| It syncs through the log's descriptor | Linux reports a write error once for each descriptor, so it could consume the error of a frame |
+| No sync of the manifest either | The loss of the last segment would look like a shorter log |

@@ -49,6 +49,22 @@ Each row is one run on the cluster.
 
 Hence linked segments are written through the page cache, and the cleaner reads ahead in windows of 512 KiB.
 
+## Garbage on a spacious disk
+
+The cleaner was the largest part of the bytes above the log's 1.1, and up to 12% of a node's CPU. Most values die soon after the retention, so at 31% of garbage it copied many
+that a sweep was about to delete. Its threshold now rises to 50% as the free space grows from a quarter of the value files to their whole size. A fuller disk behaves as before, so the capacity is the same.
+
+`BenchmarkParcel` counts the bytes that the log and the engine write, over 480,000 writes after six or eight retention periods. Each figure is one run.
+
+| Shape | Threshold | Bytes a byte | Peak space over live and retained data | CPU of a write, µs |
+| --- | --- | --- | --- | --- |
+| Short retention | 31% | 1.62 | 1.73 | 52.2 |
+| | **50%** | 1.33 | 2.22 | 43.3 |
+| Default retention | 31% | 1.81 | 1.57 | 55.4 |
+| | **50%** | 1.42 | 2.06 | 43.0 |
+
+The goal of 1.3 bytes is still missed, and that of 1.5 for space now holds at best on a disk that needs it. The cleaner can only trade one for the other. Unused space is worth nothing,
+whereas the disk's bandwidth limits the rate at 6.5 KiB. The frames have twelve writes here, and a lightly loaded node [pads more](../measurements/real-shape.md#where-the-bytes-go).
 
 ## Left open
 

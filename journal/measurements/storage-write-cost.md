@@ -8,6 +8,8 @@ write, had about 8 µs in compactions, 4 in the sweep, 3.5 in memtable insertion
 
 ## Method
 
+`BenchmarkParcel` has since [replaced](storage-cpu.md) this benchmark.
+
 `go test ./internal/mvcc -run '^$' -bench Steady/value=1024 -benchtime 24000x` on two cores: Zipf overwrites of 200,000 keys in
 16 shards, batches of 64, 1 GiB of history, 1 GiB of memory. The machine was a shared EPYC VM with a load average of 15 to 30.
 Single runs one after another were useless: they ranged from 18 to 31 µs, and ranked changes that later proved to gain nothing first.
