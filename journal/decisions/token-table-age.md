@@ -27,6 +27,7 @@ and subtracts it from the time at which it sent the request, so each exchange er
 A restarted node that knows no time counts from its start, and does not pass that on. Any peer's age replaces it, even a greater one.
 The remaining gap is a group whose nodes all restart together: it gets one more period. Closing it would need either a stored wall-clock time, which a wrong clock defeats and each refresh must sync,
 or no tokens at all after a restart during an outage of the catalog.
+The gap turned out to be unbounded, and [the time is now stored](../bugs/restarts-renew-token-table.md).
 
 The age shares its switch with the rule for a lone node, so open streams, `/readyz` and the reads in progress follow it without further code.
 

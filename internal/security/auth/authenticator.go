@@ -81,6 +81,8 @@ type Authenticator struct {
 	appendLock     *semaphore.Weighted
 	controlLimiter controlLimiter
 	issuedTenants  issuedTenants
+	// wasSuspended belongs to Run, which logs each suspension of loaded tokens once.
+	wasSuspended bool
 }
 
 // refresh is one read of the log, shared by all requests that wait for it.
@@ -94,12 +96,12 @@ type refresh struct {
 func NewAuthenticator(config Config) *Authenticator {
 	a := &Authenticator{config: config, table: newTable(), refreshRequests: make(chan struct{}, 1), appendLock: semaphore.NewWeighted(1)}
 	a.nextRefresh.Store(&refresh{finished: make(chan struct{})})
-	a.table.age.startedAt = time.Now()
 	a.issuedTenants.config, a.table.versionGate = &a.config, config.VersionGate
 	a.revocation = &savedRevocation{table: a.table, storage: config.Storage}
 	a.replicator = &replicator{table: a.table, peers: config.Peers, revocation: a.revocation}
 	if config.Storage != nil {
 		a.revocation.load(config.Logger)
+		a.table.age.restore(config.Storage.LoadCompleteAt())
 	}
 	return a
 }
@@ -111,15 +113,17 @@ func (a *Authenticator) Run(ctx context.Context) error {
 	defer poller.Wait()
 	defer cancel()
 	poller.Go(func() { a.issuedTenants.pollMissingRules(ctx) })
+	poller.Go(func() { a.saveTableAge(ctx) })
 	for wasCurrent := false; ctx.Err() == nil; {
 		current, startedAt := a.nextRefresh.Swap(&refresh{finished: make(chan struct{})}), time.Now()
 		if current.err = a.readLog(ctx); current.err == nil {
 			a.refreshedAt.Store(&startedAt)
 			a.table.age.recordCompleteAt(startedAt)
 			a.revocation.hasLeaderLog.Store(true)
+			a.replicator.failedPullCount = 0
+			a.updateRefusalCause() // A node that starts has had no age until now.
 			a.table.isLoaded.Store(true)
 			a.table.suspendedIDs.Store(nil)
-			a.replicator.failedPullCount = 0
 		} else if wasCurrent && ctx.Err() == nil {
 			a.config.Logger.Warn("cannot read the tokens from the catalog; creations and revocations reach this node only through its peers",
 				"error", current.err)
@@ -156,7 +160,7 @@ func (a *Authenticator) readLogCopies(ctx context.Context) {
 // updateRefusalCause suspends all tokens if the table is too old, or if the node has lost the catalog and every neighbor and so is in no shard's majority.
 func (a *Authenticator) updateRefusalCause() {
 	var cause *string
-	switch maxAge := cmp.Or(a.config.MaxTableAge, DefaultMaxTableAge); {
+	switch maxAge := a.getMaxTableAge(); {
 	// safeguard: tokens-on-isolated-node
 	case a.replicator.hasLostAllNeighbors() && time.Since(a.GetRefreshTime()) >= isolationTimeout:
 		cause = new("reaches no other node")
@@ -164,9 +168,12 @@ func (a *Authenticator) updateRefusalCause() {
 	case a.table.age.getAge() >= maxAge:
 		cause = new(fmt.Sprintf("has had no confirmation of its tokens from the catalog for --max-token-table-age (%v)", maxAge))
 	}
-	if previous := a.table.refusalCause.Swap(cause); cause != nil && previous == nil {
+	a.table.refusalCause.Store(cause)
+	isSuspended := cause != nil && a.HasTokens()
+	if isSuspended && !a.wasSuspended {
 		a.config.Logger.Warn("refusing all tokens, because a revocation may not have reached this node", "cause", "the node "+*cause)
 	}
+	a.wasSuspended = isSuspended
 }
 
 func (a *Authenticator) awaitNextRefresh(ctx context.Context) {

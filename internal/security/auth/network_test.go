@@ -40,6 +40,7 @@ type memoryNode struct {
 	isCatalogUnreachable, isFileCorrupt atomic.Bool
 	savedSequence                       atomic.Uint64
 	savedIDs                            atomic.Pointer[big.Int]
+	savedCompleteAt                     atomic.Pointer[time.Time]
 	callCount, saveDelay                atomic.Int64
 	// reconnectedAt is the Unix time in nanoseconds until which calls to this node fail at once.
 	reconnectedAt atomic.Int64
@@ -127,5 +128,12 @@ func (n *memoryNode) SaveRevocations(sequence uint64, revokedIDs *big.Int) error
 	n.savedIDs.Store(revokedIDs)
 	n.savedSequence.Store(sequence)
 	n.isFileCorrupt.Store(false)
+	return nil
+}
+
+func (n *memoryNode) LoadCompleteAt() time.Time { return loadTime(&n.savedCompleteAt) }
+
+func (n *memoryNode) SaveCompleteAt(wallTime time.Time) error {
+	n.savedCompleteAt.Store(&wallTime)
 	return nil
 }

@@ -23,6 +23,9 @@ const refreshSaveTimeout = minRefreshInterval
 type Storage interface {
 	LoadRevocations() (sequence uint64, revokedIDs *big.Int, err error)
 	SaveRevocations(sequence uint64, revokedIDs *big.Int) error
+	// SaveCompleteAt stores a time up to which the saved revocations are complete. LoadCompleteAt returns it, or the zero time.
+	SaveCompleteAt(wallTime time.Time) error
+	LoadCompleteAt() time.Time
 }
 
 // savedRevocation keeps the table's revocations in Storage.

@@ -1,21 +1,28 @@
 package auth
 
 // A group of nodes that is cut off cannot tell that from an outage of the catalog, so each node limits the age of its table.
+// Only the catalog lowers the age: a restart continues from the stored time, and an unknown age is above every limit.
 
 import (
+	"cmp"
+	"context"
 	"sync/atomic"
 	"time"
 )
 
-// DefaultMaxTableAge is the default of Config.MaxTableAge.
-const DefaultMaxTableAge = 10 * time.Minute
+const (
+	// DefaultMaxTableAge is the default of Config.MaxTableAge.
+	DefaultMaxTableAge = 10 * time.Minute
+	// savesPerMaxAge bounds the part of the limit that a restart can lose to a tenth.
+	savesPerMaxAge = 10
+)
 
 // tableAge tracks the last time at which a table had every committed entry. It is safe for concurrent use.
 type tableAge struct {
 	// completeAt is nil until the catalog, or a peer that knows such a time, has answered. It never decreases.
 	completeAt atomic.Pointer[time.Time]
-	// startedAt stands in for an unknown completeAt. It is not passed on, so that a restart renews no other node's table.
-	startedAt time.Time
+	// storedAt is the completeAt that an earlier run saved, or the zero time. It is not passed on, so that a wrong wall clock renews no other node's table.
+	storedAt time.Time
 }
 
 func (a *tableAge) recordCompleteAt(completeAt time.Time) {
@@ -24,18 +31,43 @@ func (a *tableAge) recordCompleteAt(completeAt time.Time) {
 	}
 }
 
-// getAge counts from startedAt if completeAt is unknown.
-func (a *tableAge) getAge() time.Duration {
-	if completeAt := a.completeAt.Load(); completeAt != nil {
-		return time.Since(*completeAt)
+// restore converts wallTime to the monotonic clock. It ignores a time in the future.
+func (a *tableAge) restore(wallTime time.Time) {
+	if now := time.Now(); !wallTime.IsZero() && !wallTime.After(now) {
+		a.storedAt = now.Add(-now.Sub(wallTime))
 	}
-	return time.Since(a.startedAt)
+}
+
+// getAge returns the highest duration if no time is known.
+func (a *tableAge) getAge() time.Duration {
+	return min(time.Since(loadTime(&a.completeAt)), time.Since(a.storedAt))
 }
 
 // encodeAge returns wire.TokenSyncResponse.AgeNs.
 func (a *tableAge) encodeAge() *int64 {
-	if a.completeAt.Load() == nil {
-		return nil
+	if completeAt := a.completeAt.Load(); completeAt != nil {
+		return new(int64(time.Since(*completeAt)))
 	}
-	return new(int64(a.getAge()))
+	return nil
+}
+
+func (a *Authenticator) getMaxTableAge() time.Duration {
+	return cmp.Or(a.config.MaxTableAge, DefaultMaxTableAge)
+}
+
+// saveTableAge keeps completeAt in Storage until ctx is done. A failed write leaves an earlier time, which is safe.
+func (a *Authenticator) saveTableAge(ctx context.Context) {
+	var savedAt time.Time
+	for delay := minRefreshInterval; sleep(ctx, delay, nil); {
+		// The stored revocations must cover completeAt, because a restart may load a shorter log.
+		completeAt := loadTime(&a.table.age.completeAt)
+		if completeAt.Sub(savedAt) < a.getMaxTableAge()/savesPerMaxAge || a.revocation.isUnsaved() {
+			continue
+		}
+		// The wall clock may have stepped since completeAt.
+		if err := a.config.Storage.SaveCompleteAt(time.Now().Add(-time.Since(completeAt))); err != nil {
+			a.config.Logger.Warn("cannot save the age of the tokens; after a restart without the catalog, this node may refuse them early", "error", err)
+		}
+		savedAt, delay = completeAt, refreshInterval
+	}
 }

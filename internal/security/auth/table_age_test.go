@@ -53,3 +53,38 @@ func TestCutOffGroupRefusesTokensAtTheMaximumTableAge(t *testing.T) {
 		}
 	})
 }
+
+func TestNoRestartRenewsATokenTable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startRevocationFixture(t, 5)
+		time.Sleep(time.Hour)
+		group := f.cutOffGroup()
+		f.revokeToken()
+		// This table stands in for the group's outdated replica of the catalog.
+		outdated := group[0].authenticator.Load().table
+		restartGroup := func(expected wire.Code) {
+			for _, node := range group {
+				node.stop()
+			}
+			for _, node := range group {
+				table := node.restart(t).table
+				require.NoError(t, table.applyPage(outdated.listPage(0, syncPageLength)))
+				table.isLoaded.Store(true)
+			}
+			time.Sleep(10 * time.Second)
+			for _, node := range group {
+				f.requireCode(node, f.revokedSecret, expected)
+			}
+		}
+		time.Sleep(DefaultMaxTableAge * 3 / 4)
+		restartGroup(wire.Code_CODE_OK)
+		time.Sleep(DefaultMaxTableAge / 4)
+		restartGroup(wire.Code_CODE_UNAVAILABLE)
+		for _, storedAt := range []time.Time{{}, time.Now().Add(time.Hour)} {
+			for _, node := range group {
+				node.savedCompleteAt.Store(&storedAt)
+			}
+			restartGroup(wire.Code_CODE_UNAVAILABLE)
+		}
+	})
+}

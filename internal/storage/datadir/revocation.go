@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"math/big"
 	"strconv"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -15,18 +16,21 @@ const (
 	revocationName = "last-revocation"
 	// revokedIDsName is a separate file, because builds of cluster version 2 read and write only revocationName.
 	revokedIDsName = "revoked-tokens"
+	completeAtName = "tokens-complete-at"
 )
 
 // RevocationFile holds the token revocations that the node has applied: the sequence number of the last, and a bit set of the
 // revoked IDs. It outlives a change of node ID.
 type RevocationFile struct {
-	fileSystem            vfs.FS
-	sequencePath, idsPath string
+	fileSystem                            vfs.FS
+	sequencePath, idsPath, completeAtPath string
 }
 
-// RevocationFile returns the file, which one task at a time may use beside any other use of d.
+// RevocationFile returns the file, which may be used beside any other use of d. Each Save method allows one task at a time.
 func (d *Directory) RevocationFile() RevocationFile {
-	return RevocationFile{fileSystem: d.fileSystem, sequencePath: d.getPath(revocationName), idsPath: d.getPath(revokedIDsName)}
+	return RevocationFile{
+		fileSystem: d.fileSystem, sequencePath: d.getPath(revocationName), idsPath: d.getPath(revokedIDsName), completeAtPath: d.getPath(completeAtName),
+	}
 }
 
 // SaveRevocations durably replaces the revocations.
@@ -53,4 +57,16 @@ func (f RevocationFile) LoadRevocations() (sequence uint64, revokedIDs *big.Int,
 		revokedIDs = new(big.Int).SetBytes(bits)
 	}
 	return sequence, revokedIDs, nil
+}
+
+// SaveCompleteAt durably replaces the time up to which the revocations are complete.
+func (f RevocationFile) SaveCompleteAt(wallTime time.Time) error {
+	return writeRecord(f.fileSystem, f.completeAtPath, wallTime.UTC().AppendFormat(nil, time.RFC3339Nano))
+}
+
+// LoadCompleteAt returns the zero time if the file is missing or unreadable.
+func (f RevocationFile) LoadCompleteAt() time.Time {
+	payload, _ := readRecord(f.fileSystem, f.completeAtPath)
+	wallTime, _ := time.Parse(time.RFC3339Nano, string(payload))
+	return wallTime
 }
