@@ -66,6 +66,7 @@ func (c *Catalog) raiseClusterVersion(ctx context.Context, target clusterversion
 			return RefuseUpgrade(target.Required, blockers)
 		}
 		t.root.ClusterVersion, t.isDirty = wire.EncodeClusterVersion(current.Merge(target)), true
+		t.raiseIDFloor() // The last restart, which may have been a rollback, raised none below clusterversion.Extended.
 		return nil
 	}, keys...)
 	return err
