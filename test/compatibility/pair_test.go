@@ -49,3 +49,26 @@ func TestShardsOfAnExistingPairMoveToOneNode(t *testing.T) {
 	harness.WaitUntil(t, "every shard has three voters", func() bool { return readStatus(t, cluster).UnderReplicatedShardCount == 0 })
 	requireContents(third)
 }
+
+func TestReleasedBuildRefusesTheOriginalOfAMovedNode(t *testing.T) {
+	t.Parallel()
+	released, current := buildRelease(t, clusterversion.Fenced), clustertest.BuildBinary(t)
+	cluster := clustertest.Start(t, localcluster.Config{Binary: released, NodeCount: 1})
+	node := cluster.Nodes[0]
+	tenant := harness.CreateTenant(t, node, "acme")
+	expected := tenant.PutKeys(t, node, "key", 10, 16)
+	moveTo := func(address string) {
+		_, err := runCommand(t, current, "node", "move", "--data-dir", node.DataDirectory, "--to", address)
+		require.NoError(t, err)
+	}
+	node.Kill()
+	moveTo("127.0.0.1:1")
+	requireDirectoryRefused(t, node, released, "has format version 3")
+
+	// Once this build has completed a move, a downgrade is possible again.
+	moveTo(node.Address)
+	for _, binary := range []string{current, released} {
+		replaceBinaries(t, binary, node)
+		tenant.RequireContents(t, node, 0, expected)
+	}
+}

@@ -177,7 +177,11 @@ func (d *Directory) LoadAddresses() ([]*wire.Node, error) {
 func (d *Directory) update(modify func(*wire.Identity)) error {
 	identity := d.Identity().CloneVT()
 	modify(identity)
-	if err := writeRecord(d.fileSystem, d.getPath(identityName), wire.Marshal(identity)); err != nil {
+	version := uint32(formatVersion)
+	if identity.IsMovePending {
+		version = movedFormatVersion
+	}
+	if err := writeVersionedRecord(d.fileSystem, d.getPath(identityName), version, wire.Marshal(identity)); err != nil {
 		return err
 	}
 	d.identity.Store(identity)

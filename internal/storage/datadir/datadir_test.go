@@ -166,9 +166,9 @@ func TestDamagedIdentityIsRefused(t *testing.T) {
 		require.ErrorContains(t, openWith(flipped), "is corrupt")
 		require.ErrorContains(t, openWith(slices.Clone(original[:index])), "is corrupt")
 	}
-	future := binary.BigEndian.AppendUint32([]byte(fileMagic), formatVersion+1)
+	future := binary.BigEndian.AppendUint32([]byte(fileMagic), movedFormatVersion+1)
 	future = binary.BigEndian.AppendUint32(future, crc32.Checksum(future, checksumTable))
-	require.ErrorContains(t, openWith(future), "format version 3")
+	require.ErrorContains(t, openWith(future), "format version 4")
 }
 
 func TestCrashDuringCreation(t *testing.T) {

@@ -20,15 +20,21 @@ import (
 const (
 	fileMagic     = "DRIFTPRF"
 	formatVersion = 2
-	headerBytes   = len(fileMagic) + 4
-	checksumBytes = 4
+	// movedFormatVersion is that of an identity with a pending move. Builds that would ignore the move refuse it.
+	movedFormatVersion = 3
+	headerBytes        = len(fileMagic) + 4
+	checksumBytes      = 4
 )
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
 // writeRecord replaces the file at path atomically and durably.
 func writeRecord(fileSystem vfs.FS, path string, payload []byte) error {
-	content := append(binary.BigEndian.AppendUint32([]byte(fileMagic), formatVersion), payload...)
+	return writeVersionedRecord(fileSystem, path, formatVersion, payload)
+}
+
+func writeVersionedRecord(fileSystem vfs.FS, path string, version uint32, payload []byte) error {
+	content := append(binary.BigEndian.AppendUint32([]byte(fileMagic), version), payload...)
 	content = binary.BigEndian.AppendUint32(content, crc32.Checksum(content, checksumTable))
 
 	temporaryPath := path + ".tmp"
@@ -66,8 +72,8 @@ func readRecord(fileSystem vfs.FS, path string) ([]byte, error) {
 	if stored != computed {
 		return nil, fmt.Errorf("%s is corrupt: stored checksum %08x, computed checksum %08x", path, stored, computed)
 	}
-	if version := binary.BigEndian.Uint32(body[len(fileMagic):]); version < 1 || version > formatVersion {
-		return nil, fmt.Errorf("%s has format version %d, but this binary supports versions 1 to %d", path, version, formatVersion)
+	if version := binary.BigEndian.Uint32(body[len(fileMagic):]); version < 1 || version > movedFormatVersion {
+		return nil, fmt.Errorf("%s has format version %d, but this binary supports versions 1 to %d", path, version, movedFormatVersion)
 	}
 	return body[headerBytes:], nil
 }

@@ -5,7 +5,7 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// FormatVersion is the version of the identity file that this build writes. It also reads the earlier ones.
+// FormatVersion is the version of the identity file that this build writes, except during a pending move. It also reads the earlier ones.
 const FormatVersion = formatVersion
 
 // GetClusterVersion is the node's clusterversion.Gate.
