@@ -10,17 +10,19 @@ import (
 	"github.com/spf13/pflag"
 )
 
-// urlPattern also matches a URL whose two slashes a path function has reduced to one.
-var urlPattern = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9+.:_-]*:/`)
+// timeOfDayPattern matches the colons that a local directory's name commonly has, as in 2027-01-09T21:00:00+01:00.
+var timeOfDayPattern = regexp.MustCompile(`\d\d(:\d\d)+(\D|$)`)
 
-// validateDirectory refuses a path that the operating system would take as a relative directory, although the caller meant a URL or a stream.
+// validateDirectory refuses a path that the operating system would take as a relative directory, although the caller meant a remote location or a stream.
+// As for scp, a colon before the first slash marks a remote location.
 func validateDirectory(parameter, path string) error {
 	if path == "-" {
 		return fmt.Errorf("%s is -, expected a local directory; standard input and output are not supported", parameter)
 	}
-	// The rest of a URL may hold a password.
-	if scheme := urlPattern.FindString(strings.TrimSpace(path)); scheme != "" {
-		return fmt.Errorf("%s is a URL (%.32s/...), expected a local or mounted directory; if that is the directory's name, start it with ./", parameter, scheme)
+	if first, _, _ := strings.Cut(path, "/"); strings.Contains(timeOfDayPattern.ReplaceAllString(first, ""), ":") {
+		prefix, _, _ := strings.Cut(first, ":") // The rest may hold a password.
+		return fmt.Errorf("%s is a URL or a remote path (%.32q...), expected a local or mounted directory; if that is the directory's name, start it with ./",
+			parameter, prefix+":")
 	}
 	return nil
 }

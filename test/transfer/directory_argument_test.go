@@ -22,7 +22,10 @@ func TestURLOrDashIsRefusedAsADirectory(t *testing.T) {
 		output, err := command.CombinedOutput()
 		return string(output), err
 	}
-	for _, path := range []string{"s3://bucket/x", "GS://bucket", "s3:/bucket/x", "file:///backups", "sftp://user:secret@host/x", "-"} {
+	for _, path := range []string{
+		"s3://bucket/x", "GS://bucket", "s3:/bucket/x", "file:///backups", "sftp://user:secret@host/x", "-",
+		"user@host:/backups", "user:secret@host:backups", "remote:", "10.0.0.12:/backups", "nas01:2027-01-09", "[::1]:backups",
+	} {
 		for _, line := range []string{
 			"backup", "restore", "export-all", "cert create-ca --ca-dir", "cert create-node localhost --cert-dir", "tenant list --cert-dir",
 		} {
@@ -41,7 +44,7 @@ func TestURLOrDashIsRefusedAsADirectory(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, entries)
 
-	for _, path := range []string{"./s3://bucket", "./-", "backup-12:30/full", "2027-01-09T21:00:00Z"} {
+	for _, path := range []string{"./s3://bucket", "./-", "backup-12:30/full", "2027-01-09T21:00:00Z", "2027-01-09T21:00:00+01:00", "backups/host:1"} {
 		output, err := runCommand("UNUSED=", "backup", path)
 		require.NoError(t, err, output)
 	}
