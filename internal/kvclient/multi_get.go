@@ -144,7 +144,8 @@ type shardRound struct {
 func (m *multiGet) visitShards(ctx context.Context, view readView, checksKeys bool, hold time.Duration) (shardRound, error) {
 	groups := m.groupByShard(ctx, view.tenant)
 	responses, errs := make([][]*wire.Response, len(groups)), make([]error, len(groups))
-	m.db.runParallel(ctx, len(groups), func(position int) {
+	// The checks count toward the rate limit, which the reads before them may have used up.
+	m.db.repeatShedReads(ctx, listIndexes(len(groups)), checksKeys, func(position int) *wire.Response {
 		request := &wire.Request{
 			Operation: wire.Operation_OPERATION_READ_TIMESTAMP, After: uint64(max(view.after, view.at)),
 			AllowLease: view.allowLease, RequireQuorum: !view.allowLease,
@@ -155,9 +156,14 @@ func (m *multiGet) visitShards(ctx context.Context, view readView, checksKeys bo
 				request.CheckedKeys = append(request.CheckedKeys, &wire.CheckedKey{Key: m.keys[index], Since: uint64(m.unchangedThrough[index])})
 			}
 		}
+		responses[position] = nil
 		errs[position] = m.db.router.VisitShards(ctx, m.coverKeys(view.tenant, groups[position]), request, func(response *wire.Response) {
 			responses[position] = append(responses[position], response)
 		})
+		if checksKeys && wire.CodeOf(errs[position]) == wire.Code_CODE_OVERLOADED {
+			return wire.ErrorResponse(errs[position])
+		}
+		return nil
 	})
 	round, unchangedThrough := shardRound{isChecked: true}, make([]hlc.Timestamp, len(m.keys))
 	for position, group := range groups {

@@ -45,3 +45,21 @@ func TestMultiGetAboveTheRateLimitContinuesWhileItProgresses(t *testing.T) {
 		})
 	}
 }
+
+func TestMultiGetRepeatsKeyChecksThatTheRateLimitRefuses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, limiter := newFakeCluster(), rate.NewLimiter(1, 2)
+		info := createTenant(t, cluster.newSession(), "acme")
+		cluster.splitShard(info.ID, "b")
+		cluster.intercept = func(request *wire.Request) *wire.Response {
+			if request.IsRateLimited() && !limiter.Allow() {
+				return wire.Refusef(wire.Code_CODE_OVERLOADED, "the tenant is over its rate limit")
+			}
+			return nil
+		}
+		startedAt := time.Now()
+		_, err := cluster.newSession().PinTenant(info).MultiGet(t.Context(), [][]byte{[]byte("a"), []byte("b")}, ReadOptions{})
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, time.Since(startedAt), 2*time.Second, "two gets use the burst, and two checks follow")
+	})
+}

@@ -26,9 +26,10 @@ func (r *Request) IsSheddable() bool {
 }
 
 // IsRateLimited reports whether the request counts toward its tenant's rate limit. A timestamp read
-// only names the first tenant of its span, and may be part of a snapshot of the whole cluster.
+// only names the first tenant of its span, and may be part of a snapshot of the whole cluster,
+// unless it checks the keys of a multi-get.
 func (r *Request) IsRateLimited() bool {
-	return r.IsSheddable() && r.Operation != Operation_OPERATION_READ_TIMESTAMP
+	return r.IsSheddable() && (r.Operation != Operation_OPERATION_READ_TIMESTAMP || len(r.CheckedKeys) > 0)
 }
 
 // IsWrite reports whether the request is a put, a delete or an atomic batch.

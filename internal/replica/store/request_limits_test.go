@@ -67,3 +67,14 @@ func TestEveryOperationHasBoundedKeys(t *testing.T) {
 		}
 	}
 }
+
+func TestRateLimitCountsTheKeyChecksOfAMultiGet(t *testing.T) {
+	const tenant = 1
+	s := &Store{}
+	s.SetTenantLimits(map[keyspace.TenantID]float64{tenant: 1})
+	request := &wire.Request{Operation: wire.Operation_OPERATION_READ_TIMESTAMP, TenantId: tenant, CheckedKeys: make([]*wire.CheckedKey, 2)}
+	require.Nil(t, s.rateLimiter.takeToken(request, 0))
+	require.Equal(t, wire.Code_CODE_OVERLOADED, s.rateLimiter.takeToken(request, 0).GetCode())
+	request.CheckedKeys = nil
+	require.Nil(t, s.rateLimiter.takeToken(request, 0), "a timestamp read without keys")
+}
