@@ -1,10 +1,14 @@
 package node_test
 
 import (
+	"bytes"
 	"context"
+	"encoding/binary"
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -138,4 +142,36 @@ func TestNodeOfTwoOpensItsNewestDirectoryAfterAnOlderCopyHasRun(t *testing.T) {
 	require.NoError(t, peer.Restart())
 	require.NoError(t, node.Restart())
 	f.checkAndWrite(node)
+}
+
+// The second node's answer tells a rebooted copy of the first whether the cluster has grown, so it must not miss that.
+func TestShardsDoNotGrowIfTheSecondNodeFailsAsTheThirdJoins(t *testing.T) {
+	f := startPairFixture(t)
+	first, second := f.Nodes[0], f.Nodes[1]
+	addressBook := filepath.Join(second.DataDirectory, "addresses")
+	for _, node := range f.Nodes {
+		identity, err := datadir.ReadIdentity(vfs.Default, node.DataDirectory)
+		require.NoError(t, err)
+		require.Eventually(t, func() bool {
+			content, _ := os.ReadFile(addressBook)
+			return bytes.Contains(content, binary.AppendUvarint(nil, identity.StartCount))
+		}, testTimeout, pollInterval, "the second node did not save the current run of %s", node.Name)
+	}
+	// The next save fails, which ends the process.
+	require.NoError(t, os.MkdirAll(filepath.Join(addressBook+".tmp", "entry"), 0o700))
+	canceled, cancel := context.WithCancel(f.ctx)
+	cancel()
+	_, err := f.AddNode(canceled)
+	require.ErrorIs(t, err, context.Canceled)
+	f.waitForLog(second, "save the address book")
+	for range 8 {
+		time.Sleep(500 * time.Millisecond)
+		output, _ := f.runCommand("cluster", "status", "--endpoints", first.Address)
+		require.Contains(t, output, "no shard gains a replica until node 2")
+	}
+
+	require.NoError(t, os.RemoveAll(addressBook+".tmp"))
+	require.NoError(t, second.Restart())
+	f.waitForNodeIDs("1", "2", "3")
+	f.checkAndWrite(f.Nodes[2])
 }

@@ -2325,6 +2325,8 @@ type NodeReport struct {
 	// The node is or has been a shard's sole voter, and its --join names no other node.
 	NeedsSeedsToGrow bool              `protobuf:"varint,81,opt,name=needs_seeds_to_grow,json=needsSeedsToGrow,proto3" json:"needs_seeds_to_grow,omitempty"`
 	WaitingReplicas  []*WaitingReplica `protobuf:"bytes,82,rep,name=waiting_replicas,json=waitingReplicas,proto3" json:"waiting_replicas,omitempty"`
+	// The address book on the node's disk may have under three nodes.
+	LacksThirdNode bool `protobuf:"varint,83,opt,name=lacks_third_node,json=lacksThirdNode,proto3" json:"lacks_third_node,omitempty"`
 	// Only in the answer to an InspectionRequest: the peers whose heartbeats arrive, and the reserved declarations.
 	LivePeerIds  []uint64       `protobuf:"varint,110,rep,packed,name=live_peer_ids,json=livePeerIds,proto3" json:"live_peer_ids,omitempty"`
 	Declarations []*Declaration `protobuf:"bytes,111,rep,name=declarations,proto3" json:"declarations,omitempty"`
@@ -2488,6 +2490,13 @@ func (x *NodeReport) GetWaitingReplicas() []*WaitingReplica {
 		return x.WaitingReplicas
 	}
 	return nil
+}
+
+func (x *NodeReport) GetLacksThirdNode() bool {
+	if x != nil {
+		return x.LacksThirdNode
+	}
+	return false
 }
 
 func (x *NodeReport) GetLivePeerIds() []uint64 {
@@ -3946,7 +3955,8 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\x11term_acknowledged\x18\x03 \x01(\bR\x10termAcknowledged\x12$\n" +
 	"\vlearner_lag\x18\x04 \x01(\x04H\x00R\n" +
 	"learnerLag\x88\x01\x01B\x0e\n" +
-	"\f_learner_lag\"\xe7\t\n" +
+	"\f_learner_lag\"\x91\n" +
+	"\n" +
 	"\n" +
 	"NodeReport\x120\n" +
 	"\x04node\x18\x01 \x01(\v2\x1c.driftproof.internal.v1.NodeR\x04node\x12&\n" +
@@ -3967,7 +3977,8 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"catchingUp\x12\"\n" +
 	"\rlost_node_ids\x18P \x03(\x04R\vlostNodeIds\x12-\n" +
 	"\x13needs_seeds_to_grow\x18Q \x01(\bR\x10needsSeedsToGrow\x12Q\n" +
-	"\x10waiting_replicas\x18R \x03(\v2&.driftproof.internal.v1.WaitingReplicaR\x0fwaitingReplicas\x12\"\n" +
+	"\x10waiting_replicas\x18R \x03(\v2&.driftproof.internal.v1.WaitingReplicaR\x0fwaitingReplicas\x12(\n" +
+	"\x10lacks_third_node\x18S \x01(\bR\x0elacksThirdNode\x12\"\n" +
 	"\rlive_peer_ids\x18n \x03(\x04R\vlivePeerIds\x12G\n" +
 	"\fdeclarations\x18o \x03(\v2#.driftproof.internal.v1.DeclarationR\fdeclarations\x12F\n" +
 	"\vnext_cursor\x18q \x01(\v2%.driftproof.internal.v1.ReplicaCursorR\n" +

@@ -835,6 +835,7 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.DiskFull = m.DiskFull
 	r.CatchingUp = m.CatchingUp
 	r.NeedsSeedsToGrow = m.NeedsSeedsToGrow
+	r.LacksThirdNode = m.LacksThirdNode
 	r.NextCursor = m.NextCursor.CloneVT()
 	r.VacatedVersion = m.VacatedVersion
 	r.Metrics = m.Metrics.CloneVT()
@@ -3549,6 +3550,18 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf2
 	}
+	if m.LacksThirdNode {
+		i--
+		if m.LacksThirdNode {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x98
+	}
 	if len(m.WaitingReplicas) > 0 {
 		for iNdEx := len(m.WaitingReplicas) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.WaitingReplicas[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -5945,6 +5958,9 @@ func (m *NodeReport) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.LacksThirdNode {
+		n += 3
 	}
 	if len(m.LivePeerIds) > 0 {
 		l = 0
@@ -12035,6 +12051,26 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 83:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksThirdNode", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksThirdNode = bool(v != 0)
 		case 110:
 			if wireType == 0 {
 				var v uint64
@@ -20653,6 +20689,26 @@ func (m *NodeReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 83:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksThirdNode", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksThirdNode = bool(v != 0)
 		case 110:
 			if wireType == 0 {
 				var v uint64

@@ -50,8 +50,9 @@ because a copy without a sole voter would replace the record unchecked. Every co
 - A pair has the capacity of one node. Until an existing pair has migrated, a rollback of one of its disks with a reboot is detected only as far as frames have witnessed it.
 - The second node saves the third one's address within about 2 s of the join. If it fails in that time, stays down during the growth, and later is the only node that
   a rebooted copy from before the growth reaches, that copy serves. The earlier rule had this gap whenever `--join` named only the first two nodes, and for a second node that was down at the join.
+  This was [fixed later](../bugs/second-node-misses-growth.md).
 - A copy that keeps its address, or on which the operator runs `node move` or `--source-is-gone` while the source exists, is not detected.
-- A build of cluster version 3 ignores the binding.
+- A build of cluster version 3 ignored the binding, until [the identity's format prevented that](../bugs/released-build-starts-moved-node.md).
 
 ## Tests
 

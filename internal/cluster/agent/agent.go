@@ -79,6 +79,8 @@ type Config struct {
 	OnClusterVersion func(*wire.ClusterVersion)
 	// NeedsSeedsToGrow returns wire.NodeReport.NeedsSeedsToGrow.
 	NeedsSeedsToGrow func() bool
+	// LacksThirdNode returns wire.NodeReport.LacksThirdNode.
+	LacksThirdNode func() bool
 	// GetAbsentNodes returns the node's record, and OnAbsentNodes is called with each of the controller's.
 	GetAbsentNodes func() *wire.AbsentNodes
 	OnAbsentNodes  func(*wire.AbsentNodes)
@@ -353,6 +355,7 @@ func (a *Agent) BuildReport() *wire.NodeReport {
 	a.addServedShards(report, replicas)
 	report.WaitingReplicas = listWaitingReplicas(replicas)
 	report.LostNodeIds, report.NeedsSeedsToGrow = a.listUnstoredLostNodes(), a.config.NeedsSeedsToGrow != nil && a.config.NeedsSeedsToGrow()
+	report.LacksThirdNode = a.config.LacksThirdNode != nil && a.config.LacksThirdNode()
 	if a.config.VersionGate != nil {
 		report.ClusterVersion = wire.EncodeClusterVersion(a.config.VersionGate())
 	}

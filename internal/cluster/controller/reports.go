@@ -94,7 +94,7 @@ func (c *cluster) recordReport(entry *nodeEntry, report *wire.NodeReport, now ti
 	entry.liveUntil, entry.silentFor = now.Add(computeNodeTimeout(c.getMinReportInterval())), 0
 	entry.report = &wire.NodeReport{
 		Node: report.Node, Sequence: report.Sequence, ClockOffsetMs: report.ClockOffsetMs, ClockHealthy: report.ClockHealthy, DiskFull: report.DiskFull, CatchingUp: report.CatchingUp,
-		NeedsSeedsToGrow: report.NeedsSeedsToGrow, WaitingReplicas: report.WaitingReplicas,
+		NeedsSeedsToGrow: report.NeedsSeedsToGrow, LacksThirdNode: report.LacksThirdNode, WaitingReplicas: report.WaitingReplicas,
 		Metrics: report.Metrics, ClusterVersion: report.ClusterVersion,
 	}
 	entry.report.VacatedVersion, entry.report.DirectoryVersion = report.VacatedVersion, report.DirectoryVersion

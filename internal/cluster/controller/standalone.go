@@ -13,7 +13,7 @@ import (
 
 // A shard's sole voter has no peer that could detect a rollback of its disk. After a reboot it serves if its node is standalone,
 // which means that its --join names no other node, or if the second node knows no third. The flag is not on the disk, so it survives
-// a rollback. If it names the others, and the second node sees the third one join, a disk from before the growth never serves alone.
+// a rollback. If it names the others, and the second node has saved the third, a disk from before the growth never serves alone.
 
 // joinRefusalLifetime is how long the status shows a refused join. It exceeds the interval between a node's attempts.
 const joinRefusalLifetime = 5 * time.Second
@@ -50,13 +50,27 @@ func (s *session) refuseJoin(remedy string, member *wire.Node) error {
 	return wire.Errorf(wire.Code_CODE_CONDITION_FAILED, "%s", message)
 }
 
-// isGrowthBlocked reports whether the shard is due to gain voters, but its only one has become standalone since the join. It requires c.mutex.
+// isGrowthBlocked reports whether the shard is due to gain voters, but its only one has become standalone since the join,
+// or the second node may not know of the growth. It requires c.mutex.
 func (c *cluster) isGrowthBlocked(descriptor *wire.Descriptor) bool {
 	if len(descriptor.Replicas) != 1 || placement.GetReplicationFactor(descriptor.ID(), c.nodeCount) == 1 {
 		return false
 	}
 	voter := c.nodesByID[descriptor.Replicas[0].Node()]
-	return voter != nil && voter.report.GetNeedsSeedsToGrow()
+	return voter != nil && (voter.report.GetNeedsSeedsToGrow() || c.findUninformedNode(voter.node.GetId()) != nil)
+}
+
+// findUninformedNode returns the oldest member other than voterID, unless it has reported a third node on its disk. It returns nil
+// once the catalog is replicated, which passed this check itself. It requires c.mutex.
+func (c *cluster) findUninformedNode(voterID uint64) *wire.Node {
+	if catalog := c.shardsByID[keyspace.CatalogShard]; catalog != nil && len(catalog.route.Shard.Replicas) >= 3 {
+		return nil
+	}
+	index := slices.IndexFunc(c.nodes, func(entry *nodeEntry) bool { return !entry.isRetired && entry.node.Id != voterID })
+	if index < 0 || (c.nodes[index].report != nil && !c.nodes[index].report.LacksThirdNode) {
+		return nil
+	}
+	return c.nodes[index].node
 }
 
 // listUnreplicatedMembers returns copies of the entries of all members if a shard has a sole voter in a cluster that is too small
@@ -88,6 +102,12 @@ func (s *session) listStandaloneWarnings(now time.Time) (warnings []string) {
 	c := s.cluster
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if catalog := c.shardsByID[keyspace.CatalogShard]; catalog != nil && c.isGrowthBlocked(catalog.route.Shard) {
+		if node := c.findUninformedNode(catalog.route.Shard.Replicas[0].NodeId); node != nil {
+			warnings = append(warnings, fmt.Sprintf("no shard gains a replica until node %d at %s has learned of the new nodes: "+
+				"if it is down, start or decommission it", node.Id, node.Address))
+		}
+	}
 	for _, entry := range c.nodes {
 		if c.nodeCount > 1 && entry.isLive(now) && entry.report.NeedsSeedsToGrow {
 			warnings = append(warnings, fmt.Sprintf("node %d at %s has been the only replica of its shards, so an old copy of its disk could serve alone: "+

@@ -127,6 +127,8 @@ type Member struct {
 
 	// savedNodes is the address book on disk. It belongs to Discover, and then to Run.
 	savedNodes []*wire.Node
+	// hasSavedThirdNode is isReplicated as of the address book on disk.
+	hasSavedThirdNode atomic.Bool
 }
 
 // New returns a Member, and loads the saved address book into the router.

@@ -84,9 +84,11 @@ func (m *Member) maintainAddresses(ctx context.Context) error {
 		if !isDue || m.hasUnsavedAddresses() {
 			interval = minRefreshInterval
 		}
+		isReplicated := m.isReplicated()
 		if err := m.saveAddresses(); err != nil {
 			return fmt.Errorf("save the address book: %w", err)
 		}
+		m.hasSavedThirdNode.Store(isReplicated)
 		if isDue {
 			if err := runtime.Sleep(ctx, interval/2+task.RandomDuration(runtime, interval/2)); err != nil {
 				return err

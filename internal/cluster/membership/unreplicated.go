@@ -49,6 +49,9 @@ func (m *Member) ProbeReplicated(ctx context.Context) bool {
 	return m.isReplicated()
 }
 
+// LacksThirdNode returns wire.NodeReport.LacksThirdNode. It takes no lock.
+func (m *Member) LacksThirdNode() bool { return !m.hasSavedThirdNode.Load() }
+
 func (m *Member) isReplicated() bool { return len(m.listCountedNodes()) >= minReplicatedNodeCount }
 
 // listCountedNodes omits the inactive nodes, which an outdated address book can still list. A lost node may have voted, and counts.
@@ -85,7 +88,7 @@ func (m *Member) ConfirmUnreplicated(ctx context.Context, runs []*wire.Run) erro
 }
 
 // evaluateSizeAnswers learns the nodes in answers, and returns the addresses that may know of further ones. The answer of the
-// other member stands for all, because a third node joins only while that member is live, and then announces itself to it.
+// other member stands for all, because no shard gains a voter until that member has saved a third node.
 func (m *Member) evaluateSizeAnswers(answers []answer, ownRecord *wire.PeerRecord) (awaited []string, err error) {
 	identity, hasMemberAnswer := m.config.Storage.Identity(), false
 	for _, answer := range answers {

@@ -225,6 +225,7 @@ func (c *incarnation) startControl() {
 		Runtime:            config.Runtime,
 		Logger:             c.logger,
 		NeedsSeedsToGrow:   c.node.needsSeedsToGrow,
+		LacksThirdNode:     c.node.member.LacksThirdNode,
 		GetAbsentNodes:     c.node.directory.GetAbsentNodes,
 		OnAbsentNodes:      c.node.member.LearnAbsentNodes,
 		GetDiskSpace:       c.node.encodeDiskSpace,
