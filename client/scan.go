@@ -14,8 +14,8 @@ type ScanQuery struct {
 	Prefix, Start, End []byte
 	// WithCursor makes the last page of [Tenant.ScanPage] return a Cursor. It excludes IsReverse and UncheckedSince.
 	WithCursor bool
-	// Cursor, if not empty, selects the net change of each key since the scan of the same range that returned it: the key's
-	// new value, or a tombstone if it had a value then. It implies WithCursor. Any page can fail with [ErrHistoryChanged]
+	// Cursor, if not empty, selects each key that was written since the scan of the same range that returned it: the key's
+	// new value, or a tombstone, even if it had no value then. It implies WithCursor. Any page can fail with [ErrHistoryChanged]
 	// or [ErrBelowWatermark], so apply the changes only after the last one.
 	Cursor string
 	// UncheckedSince, if not 0, selects the net changes since that timestamp, and does not detect a rollback. It fails with
@@ -60,7 +60,7 @@ type Page struct {
 	// Checksum and SinceChecksum are 0 without [WithChecksums].
 	Checksum, SinceChecksum uint64
 	// CompleteSince is set by [Tenant.History]. The history has the value at this timestamp and every later version.
-	// Cleanup may have removed older ones. It can rise between pages, so use the highest.
+	// Cleanup or a restore may have removed older ones. It can rise between pages, so use the highest.
 	CompleteSince Timestamp
 }
 

@@ -7,6 +7,10 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/driftproof/driftproof/internal/base/durable"
 )
 
 // maxCursorFileBytes is above the length of any cursor.
@@ -49,11 +53,14 @@ func readCursor(path string) (string, error) {
 	return string(content), err
 }
 
-// saveCursor replaces the file atomically. A power loss may leave the previous cursor, which only repeats changes.
+// saveCursor replaces the file atomically and durably.
 func (f *cursorFile) saveCursor(cursor string) error {
 	_, err := f.next.WriteString(cursor + "\n")
 	if err = errors.Join(err, f.next.Sync(), f.next.Close()); err == nil {
 		err = os.Rename(f.next.Name(), f.path)
+	}
+	if err == nil {
+		err = durable.SyncDirectory(vfs.Default, filepath.Dir(f.path))
 	}
 	if err != nil {
 		return fmt.Errorf("--cursor-file: %w", err)

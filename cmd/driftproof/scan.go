@@ -103,8 +103,8 @@ func (f *pageFlags) printScan(command *cobra.Command, format itemFormat, query c
 
 // printChanges advances the cursor in the file at path only after it has printed all pages.
 func (f *pageFlags) printChanges(command *cobra.Command, format itemFormat, query client.ScanQuery, path string) error {
-	if path == "" {
-		return errors.New("--cursor-file is empty, expected a path")
+	if path == "" || path == "-" {
+		return fmt.Errorf("--cursor-file is %q, expected a path", path)
 	}
 	file, err := openCursorFile(path)
 	if err != nil {
@@ -213,10 +213,10 @@ func (p *pagePrinter) printPage(page client.Page, isLast bool) error {
 	for _, item := range page.Items {
 		rows = append(rows, p.formatRow(kvclient.Item(item)))
 	}
-	if err := p.printTable(rows); err != nil || !isLast || !p.hasCompleteSince || p.completeSince == 0 {
+	if err := p.printTable(rows); err != nil || !isLast || !p.hasCompleteSince {
 		return err
 	}
-	_, err := fmt.Fprintf(p.writer, "Complete since %s (%s). Cleanup may have removed older versions.\n", p.completeSince, formatTime(p.completeSince))
+	_, err := fmt.Fprintf(p.writer, "Complete since %s (%s). Older versions may be missing.\n", p.completeSince, formatTime(p.completeSince))
 	return err
 }
 

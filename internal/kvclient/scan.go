@@ -26,7 +26,7 @@ type ScanQuery struct {
 	Prefix, Start, End []byte
 	// WithCursor makes the last page return a Cursor.
 	WithCursor bool
-	// Cursor, if not empty, selects the net changes since the scan that returned it, deletes included. It implies WithCursor.
+	// Cursor, if not empty, selects the last write of each key that was written since the scan that returned it, deletes included. It implies WithCursor.
 	Cursor string
 	// UncheckedSince, if not 0, selects the net changes above it, and detects no rollback.
 	UncheckedSince hlc.Timestamp
@@ -219,6 +219,8 @@ func (t *Tenant) scanRange(ctx context.Context, view readView, query *ScanQuery,
 		request := view.newRequest(wire.Operation_OPERATION_SCAN, keys.start)
 		request.EndKey, request.Limit, request.WithChecksums = keys.end, limit, view.withChecksums
 		request.Reverse, request.KeysOnly = query.IsReverse, query.IsKeysOnly
+		// The consumer may already have applied an earlier scan from this cursor, and so have a key that was absent at since.
+		request.WithAllDeletes = query.Cursor != ""
 		return db.sendRequest(ctx, request)
 	}
 	scanNextShard := func(ctx context.Context, view readView, keys keyRange) *wire.Response {
@@ -281,7 +283,9 @@ func (t *Tenant) History(ctx context.Context, query HistoryQuery, options ReadOp
 		}
 		options.At, before = Explicit(token.timestamp), binary.BigEndian.Uint64(token.position)
 	}
+	var createdAt hlc.Timestamp
 	response, tenant := t.read(ctx, query.Key, options, func(ctx context.Context, view readView) *wire.Response {
+		createdAt = view.createdAt
 		request := view.newRequest(wire.Operation_OPERATION_HISTORY, query.Key)
 		request.Limit, request.HistoryBefore = limit, before
 		return t.session.db.sendRequest(ctx, request)
@@ -291,7 +295,8 @@ func (t *Tenant) History(ctx context.Context, query HistoryQuery, options ReadOp
 	}
 	page := decodePage(response)
 	// Without the shard's statement, only the value at the read timestamp is certain.
-	page.CompleteSince = hlc.Timestamp(*cmp.Or(response.CompleteSince, &response.Timestamp))
+	// The shard knows nothing of the versions that a restored tenant, or its name, had before createdAt.
+	page.CompleteSince = max(hlc.Timestamp(*cmp.Or(response.CompleteSince, &response.Timestamp)), createdAt)
 	for index := range page.Items {
 		page.Items[index].Key = query.Key
 	}

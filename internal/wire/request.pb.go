@@ -407,6 +407,9 @@ type Request struct {
 	UsageOnly bool `protobuf:"varint,61,opt,name=usage_only,json=usageOnly,proto3" json:"usage_only,omitempty"`
 	// A scan also returns checksum and since_checksum.
 	WithChecksums bool `protobuf:"varint,40,opt,name=with_checksums,json=withChecksums,proto3" json:"with_checksums,omitempty"`
+	// A forward scan with since also returns the tombstones of keys that had no value then. No hold keeps these,
+	// so it is refused below the watermark. A node of cluster version 3 ignores the field.
+	WithAllDeletes bool `protobuf:"varint,41,opt,name=with_all_deletes,json=withAllDeletes,proto3" json:"with_all_deletes,omitempty"`
 	// A write meets the fence before it is checked for duplicates (N3). CODE_TENANT_NOT_FOUND then covers only this attempt.
 	ChecksFenceFirst bool `protobuf:"varint,31,opt,name=checks_fence_first,json=checksFenceFirst,proto3" json:"checks_fence_first,omitempty"`
 	// The sender cannot reach this leader, and asks a follower to pass the request on.
@@ -697,6 +700,13 @@ func (x *Request) GetUsageOnly() bool {
 func (x *Request) GetWithChecksums() bool {
 	if x != nil {
 		return x.WithChecksums
+	}
+	return false
+}
+
+func (x *Request) GetWithAllDeletes() bool {
+	if x != nil {
+		return x.WithAllDeletes
 	}
 	return false
 }
@@ -1570,7 +1580,7 @@ var File_internal_wire_request_proto protoreflect.FileDescriptor
 
 const file_internal_wire_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/request.proto\x12\x16driftproof.internal.v1\x1a\x19internal/wire/shard.proto\x1a\x1binternal/wire/version.proto\"\x92\f\n" +
+	"\x1binternal/wire/request.proto\x12\x16driftproof.internal.v1\x1a\x19internal/wire/shard.proto\x1a\x1binternal/wire/version.proto\"\xbc\f\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12?\n" +
 	"\toperation\x18\x02 \x01(\x0e2!.driftproof.internal.v1.OperationR\toperation\x12\x19\n" +
@@ -1615,7 +1625,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\tkeys_only\x184 \x01(\bR\bkeysOnly\x12\x1d\n" +
 	"\n" +
 	"usage_only\x18= \x01(\bR\tusageOnly\x12%\n" +
-	"\x0ewith_checksums\x18( \x01(\bR\rwithChecksums\x12,\n" +
+	"\x0ewith_checksums\x18( \x01(\bR\rwithChecksums\x12(\n" +
+	"\x10with_all_deletes\x18) \x01(\bR\x0ewithAllDeletes\x12,\n" +
 	"\x12checks_fence_first\x18\x1f \x01(\bR\x10checksFenceFirst\x12'\n" +
 	"\x10relay_to_node_id\x18  \x01(\x04R\rrelayToNodeId\x12&\n" +
 	"\x0ereserved_bytes\x18\xca\x02 \x01(\rR\rreservedBytes\x12&\n" +

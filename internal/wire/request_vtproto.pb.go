@@ -56,6 +56,7 @@ func (m *Request) CloneVT() *Request {
 	r.KeysOnly = m.KeysOnly
 	r.UsageOnly = m.UsageOnly
 	r.WithChecksums = m.WithChecksums
+	r.WithAllDeletes = m.WithAllDeletes
 	r.ChecksFenceFirst = m.ChecksFenceFirst
 	r.RelayToNodeId = m.RelayToNodeId
 	r.ReservedBytes = m.ReservedBytes
@@ -557,6 +558,18 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x90
+	}
+	if m.WithAllDeletes {
+		i--
+		if m.WithAllDeletes {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.WithChecksums {
 		i--
@@ -1651,6 +1664,9 @@ func (m *Request) SizeVT() (n int) {
 	if m.WithChecksums {
 		n += 3
 	}
+	if m.WithAllDeletes {
+		n += 3
+	}
 	if m.MaxValueBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxValueBytes))
 	}
@@ -2614,6 +2630,26 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.WithChecksums = bool(v != 0)
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithAllDeletes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WithAllDeletes = bool(v != 0)
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MaxValueBytes", wireType)
@@ -5397,6 +5433,26 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.WithChecksums = bool(v != 0)
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithAllDeletes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WithAllDeletes = bool(v != 0)
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MaxValueBytes", wireType)

@@ -120,7 +120,7 @@ func testCLIKeys(t *testing.T, cli commandLine) {
 		cli.readJSON(t, "get -t keys k --at", formatDecimal(after)))
 	cli.readText(t, "delete -t keys k --if-match", second.(string))
 	require.Equal(t, cli.http.readPages(t, path+"/history/k?limit=1"), cli.readJSON(t, "history -t keys k").getList(t, "items"))
-	require.Regexp(t, `(?s) delete .* put +""\n.* put +one\n$`, cli.readText(t, "history -t keys k"))
+	require.Regexp(t, `(?s) delete .* put +""\n.* put +one\nComplete since [^\n]*\n$`, cli.readText(t, "history -t keys k"))
 
 	value := strings.Repeat("\x00\xff\r\n", maxValueBytes/4)
 	file := filepath.Join(t.TempDir(), "value")

@@ -150,7 +150,7 @@ func testGRPCData(t *testing.T, api pb.DriftproofClient) {
 
 	history := invoke(t, api.History, &pb.HistoryRequest{Tenant: name, Key: key, Limit: 1})
 	requireEqualMessage(t, &pb.Version{Timestamp: deleted, Deleted: true}, history.Items[0])
-	requireEqualMessage(t, &pb.HistoryResponse{Timestamp: history.Timestamp, Items: []*pb.Version{{Timestamp: first, Value: []byte("one")}}},
+	requireEqualMessage(t, &pb.HistoryResponse{Timestamp: history.Timestamp, CompleteSince: tenant.CreatedAt, Items: []*pb.Version{{Timestamp: first, Value: []byte("one")}}},
 		invoke(t, api.History, &pb.HistoryRequest{Tenant: name, Key: key, Limit: 1, PageToken: history.NextPageToken}))
 
 	large := bytes.Repeat([]byte("0123456789abcdef"), maxValueBytes/16)

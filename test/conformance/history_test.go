@@ -36,5 +36,5 @@ func TestHistoryStatesFromWhichTimestampItIsComplete(t *testing.T) {
 	require.GreaterOrEqual(t, response.CompleteSince, second)
 	require.Less(t, response.CompleteSince, response.Timestamp)
 	require.GreaterOrEqual(t, parseDecimal(t, f.readJSON(t, "history k -t audited")["complete_since"]), second)
-	require.Regexp(t, `second\nComplete since \d+ \(.*\)\. Cleanup may have removed older versions\.\n$`, f.readText(t, "history k -t audited"))
+	require.Regexp(t, `second\nComplete since \d+ \(.*\)\. Older versions may be missing\.\n$`, f.readText(t, "history k -t audited"))
 }

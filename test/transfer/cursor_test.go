@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -103,4 +104,38 @@ func TestCursorContinuesOnEveryInterface(t *testing.T) {
 	files, err := os.ReadDir(filepath.Dir(path))
 	require.NoError(t, err)
 	require.Len(t, files, 1)
+}
+
+// A consumer that crashes before it saves the next cursor has applied changes that its cursor does not cover.
+func TestEarlierCursorReportsAKeyThatWasPutAndDeleted(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Config{NodeCount: 1, GCInterval: 100 * time.Millisecond})
+	tenant := f.createTenant("acme", "kept", "1", "absent", "1")
+	f.delete(tenant, "absent")
+	first, err := tenant.ScanPage(t.Context(), client.ScanQuery{WithCursor: true})
+	require.NoError(t, err)
+	require.Len(t, first.Items, 1)
+	f.requireSuccess("", "snapshot", "create", "-t", "acme", "--exact", "--ttl", "1h", "--at", first.Timestamp.String())
+	f.put(tenant, "parcel", "1")
+	keys, _, err := scanWithCursor(t.Context(), tenant, first.Cursor)
+	require.NoError(t, err)
+	require.Equal(t, []string{"parcel"}, keys)
+
+	f.delete(tenant, "parcel")
+	keys, _, err = scanWithCursor(t.Context(), tenant, first.Cursor)
+	require.NoError(t, err)
+	require.Equal(t, []string{"-parcel"}, keys)
+
+	// The exact snapshot does not keep the tombstone, so the scan must be refused before cleanup removes that.
+	f.requireSuccess("", "cluster", "set-retention", "1s", "--delete-old-versions")
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(50 * time.Millisecond) {
+		if keys, _, err = scanWithCursor(t.Context(), tenant, first.Cursor); err != nil {
+			break
+		}
+		require.Equal(t, []string{"-parcel"}, keys)
+		require.True(t, time.Now().Before(deadline), "the watermark passes the cursor")
+	}
+	require.ErrorIs(t, err, client.ErrBelowWatermark)
+	_, err = tenant.ScanPage(t.Context(), client.ScanQuery{UncheckedSince: first.Timestamp})
+	require.NoError(t, err, "the snapshot still permits a scan of the net changes")
 }

@@ -58,3 +58,24 @@ func TestTimestampsFromBeforeARestoreAreRefused(t *testing.T) {
 	_, err = f.store.TenantAt(t.Context(), "lost", restoredAt)
 	require.ErrorIs(t, err, client.ErrTenantNotFound)
 }
+
+func TestHistoryOfARestoredTenantIsCompleteOnlySinceTheRestore(t *testing.T) {
+	t.Parallel()
+	source, directory := startFixture(t, localcluster.Config{NodeCount: 1}), t.TempDir()
+	f := startFixture(t, localcluster.Config{NodeCount: 1})
+	lastWrite := source.put(source.createTenant("acme", "key", "1"), "key", "2")
+	source.runBackup(directory)
+	f.requireSuccess("", "restore", directory)
+	f.requireSuccess("", "restore", directory, "-t", "acme", "--as", "copy")
+	for _, name := range []string{"acme", "copy"} {
+		tenant, err := f.store.Tenant(t.Context(), name)
+		require.NoError(t, err)
+		page, err := tenant.History(t.Context(), client.HistoryQuery{Key: []byte("key")})
+		require.NoError(t, err)
+		require.Len(t, page.Items, 1)
+		require.Greater(t, page.CompleteSince, lastWrite, name)
+		require.Contains(t, f.requireSuccess("", "history", "key", "-t", name), "Complete since "+page.CompleteSince.String())
+		_, err = tenant.Get(t.Context(), []byte("key"), client.At(page.CompleteSince))
+		require.NoError(t, err, "a read at CompleteSince")
+	}
+}

@@ -1899,8 +1899,8 @@ type ScanRequest struct {
 	KeysOnly bool `protobuf:"varint,14,opt,name=keys_only,json=keysOnly,proto3" json:"keys_only,omitempty"`
 	// Makes the last page return a cursor. It excludes reverse and unchecked_since.
 	WithCursor bool `protobuf:"varint,15,opt,name=with_cursor,json=withCursor,proto3" json:"with_cursor,omitempty"`
-	// Returns only the net change of each key since the scan of the same range that returned this cursor: its new value, or a
-	// delete if it had a value then. It implies with_cursor. Any page can fail with history_changed or below_watermark, so apply
+	// Returns only the keys that were written since the scan of the same range that returned this cursor: the new value, or a
+	// delete, even if it had no value then. It implies with_cursor. Any page can fail with history_changed or below_watermark, so apply
 	// the changes only after the last one.
 	Cursor string `protobuf:"bytes,16,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// Returns the net changes since this timestamp, and does not detect a rollback. Fails with below_watermark if

@@ -125,6 +125,7 @@ func (read Read) fetchScanPage(reader *mvcc.Reader) (response *wire.Response, er
 	}
 	options := mvcc.ScanOptions{
 		Since: hlc.Timestamp(request.Since), At: read.Timestamp, Limit: int(request.Limit), IsReverse: request.Reverse, IsKeysOnly: request.KeysOnly,
+		WithAllDeletes: request.WithAllDeletes,
 	}
 	var checksums mvcc.ScanChecksums
 	if request.WithChecksums {
@@ -176,7 +177,7 @@ func (read Read) computeChecksum(reader *mvcc.Reader) (checksum, itemCount uint6
 // describeWatermark refuses the read. It names the oldest of the read's timestamps that holds do not cover.
 func (read Read) describeWatermark(watermark uint64, holds mvcc.Holds) *wire.Response {
 	code, refused := wire.Code_CODE_BELOW_WATERMARK, hlc.Timestamp(read.getOldestTimestamp())
-	if holds.Covers(read.Call.tenant(), refused) {
+	if read.acceptsHolds() && holds.Covers(read.Call.tenant(), refused) {
 		refused = read.Timestamp
 	}
 	if read.Call.Request.At == 0 && refused == read.Timestamp {

@@ -131,7 +131,7 @@ func (read Read) isHeld(watermark hlc.Timestamp, holds mvcc.Holds) bool {
 		return timestamp >= watermark || holds.Covers(read.Call.tenant(), timestamp)
 	}
 	// safeguard: G4-both-timestamps-held
-	return read.Call.Request.Operation != wire.Operation_OPERATION_CHECKSUM && isPermitted(read.Timestamp) && isPermitted(hlc.Timestamp(read.getOldestTimestamp()))
+	return read.acceptsHolds() && isPermitted(read.Timestamp) && isPermitted(hlc.Timestamp(read.getOldestTimestamp()))
 }
 
 // isRefused reports whether the replica may have removed a version that the read needs (G4). Any task may call it.
@@ -150,4 +150,9 @@ func (d *shardData) isPermittedEverywhere(read Read) bool {
 	bound, holds := d.host.GetWatermarkBound(keyspace.TenantSpan(read.Call.tenant()))
 	// safeguard: G2-follower-hold
 	return hlc.Timestamp(read.getOldestTimestamp()) >= bound || read.isHeld(bound, holds)
+}
+
+// acceptsHolds is false if the read needs versions that a hold does not keep: those of other tenants, or every tombstone.
+func (read Read) acceptsHolds() bool {
+	return read.Call.Request.Operation != wire.Operation_OPERATION_CHECKSUM && !read.Call.Request.WithAllDeletes
 }

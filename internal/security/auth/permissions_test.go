@@ -21,7 +21,7 @@ var unrestrictedFields = map[protoreflect.Name]string{
 		id operation shard_id tenant_id key value timeout_ms after at relay_to_node_id reserved_bytes reservation_id
 		request_id first_attempt is_first_attempt condition expected_timestamp checks_fence_first
 		require_quorum allow_lease allow_follower max_value_bytes history_before
-		omit_other_nodes end_key limit since reverse keys_only usage_only with_checksums
+		omit_other_nodes end_key limit since reverse keys_only usage_only with_checksums with_all_deletes
 		checked_keys reader_id hold_ms
 		resolved`, // authorizeRequest clears resolved for a tenant's token.
 	"TransactionStep":       "operation key value condition expected_timestamp",

@@ -65,7 +65,7 @@ func (r *Reader) scanChanges(span keyspace.Span, options ScanOptions) (items []*
 			if value, err = r.fetchScannedValue(cursor, options.IsKeysOnly); err == nil {
 				err = r.addItem(&result, newItem(prefix, newest.timestamp, value), newest)
 			}
-		case findVersion(since).kind == kindValue:
+		case (options.WithAllDeletes && since != 0) || findVersion(since).kind == kindValue:
 			err = r.addItem(&result, &wire.Item{Key: appendUserKey(nil, prefix), Deleted: true, Timestamp: uint64(newest.timestamp)}, newest)
 		}
 		if err != nil {

@@ -30,6 +30,8 @@ type ScanOptions struct {
 	IsReverse bool
 	// IsKeysOnly omits the values, and reads no blob file.
 	IsKeysOnly bool
+	// WithAllDeletes also selects the tombstones in (Since, At] of keys without a value at Since. It excludes IsReverse.
+	WithAllDeletes bool
 	// Checksums, unless nil, gets the page's checksums added. It excludes IsReverse.
 	Checksums *ScanChecksums
 }

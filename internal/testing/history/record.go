@@ -131,6 +131,8 @@ type Detail struct {
 	Name string
 	// End is a scan's exclusive end. Empty is the end of the tenant.
 	End string
+	// HasCursor marks a scan whose Since is that of a cursor. Files do not store it.
+	HasCursor bool
 	// Since, if not zero, limits a scan to the net changes above it. Files do not store it.
 	Since hlc.Timestamp
 	// Before is the oldest timestamp on the previous history page, or zero on the first.

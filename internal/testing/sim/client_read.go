@@ -118,7 +118,7 @@ func (c *Client) readPages(tenant kvclient.TenantInfo, first *history.Record, re
 		}
 		next := &history.Record{
 			Kind: r.Kind, IsFinal: r.IsFinal, Tenant: r.Tenant, Key: r.Key, At: r.Timestamp,
-			Detail: &history.Detail{End: r.End, Since: r.Since, Before: r.Before, IsReverse: r.IsReverse, IsKeysOnly: r.IsKeysOnly},
+			Detail: &history.Detail{End: r.End, Since: r.Since, HasCursor: r.HasCursor, Before: r.Before, IsReverse: r.IsReverse, IsKeysOnly: r.IsKeysOnly},
 		}
 		if count := len(r.Items); count > 0 && r.IsReverse {
 			next.End = r.Items[count-1].Key
@@ -139,7 +139,7 @@ func (c *Client) Scan(tenant kvclient.TenantInfo, start, end string, read Read) 
 		Tenant:  tenant.ID,
 		Key:     start,
 		At:      read.At,
-		Detail:  &history.Detail{End: end, Since: read.Since},
+		Detail:  &history.Detail{End: end, Since: read.Since, HasCursor: read.Cursor != nil},
 	}
 	first.IsReverse, first.IsKeysOnly = read.IsReverse, read.IsKeysOnly
 	return c.readPages(tenant, first, func(ctx context.Context, handle *kvclient.Tenant, token string) (kvclient.Page, error) {
