@@ -17,4 +17,6 @@ Any consumer that crashes between applying a scan and saving its cursor had the 
 
 **Limits.** A node of cluster version 3 ignores the request's flag, so cursors are for use after the upgrade. The checksum proves only the state at the cursor, so it does not detect a rollback of changes that the consumer applied without saving their cursor.
 
+The simulator's checker at once reported such tombstones as written by nobody (`TestRebuildSeeds` 33). They were those of its own probes, which it does not record, so it now omits their keys from a cursor's pages.
+
 **Test.** `TestEarlierCursorReportsAKeyThatWasPutAndDeleted`. No Go test covers the sync, on which no result depends any longer.

@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"bytes"
 	"context"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -152,6 +154,9 @@ func (c *Client) Scan(tenant kvclient.TenantInfo, start, end string, read Read) 
 		page, err := handle.ScanPage(ctx, query, read.getOptions())
 		if page.Cursor != "" {
 			*read.Cursor = page.Cursor
+		}
+		if read.Cursor != nil { // A cursor reports every delete, and the history lacks those of probeShard.
+			page.Items = slices.DeleteFunc(page.Items, func(item kvclient.Item) bool { return item.IsDeleted && bytes.HasSuffix(item.Key, []byte(probeSuffix)) })
 		}
 		return page, err
 	})

@@ -141,11 +141,14 @@ func (c *Cluster) checkRecovery() {
 	c.waitForSuccess("every replica has the same checksum after cleanup", client.compareReplicas)
 }
 
-// probeShard deletes a key that no workload uses. A fence's refusal passes through the log too.
+// probeSuffix ends the keys of probeShard, and no key of a workload.
+const probeSuffix = "\x00"
+
+// probeShard deletes a key that no workload uses, and records no operation. A fence's refusal passes through the log too.
 func (c *Client) probeShard(descriptor *wire.Descriptor) error {
 	start := descriptor.Span().Start
 	response := c.Do(&wire.Request{
-		Operation: wire.Operation_OPERATION_DELETE, TenantId: uint64(start.Tenant()), Key: append(slices.Clone(start.UserKey()), 0),
+		Operation: wire.Operation_OPERATION_DELETE, TenantId: uint64(start.Tenant()), Key: append(slices.Clone(start.UserKey()), probeSuffix...),
 	})
 	if response.Code == wire.Code_CODE_TENANT_NOT_FOUND {
 		return nil
