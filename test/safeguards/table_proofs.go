@@ -60,7 +60,7 @@ var proofSafeguards = []safeguard{
 	},
 	{
 		name: "R4-exclusion-before-sync", guard: test{"internal/replica/store", "TestCheckpointNamesASyncThatFollowsTheExclusion"}, expected: `the exclusion is not in the log`,
-		edits: []edit{replace("s.peers.ExcludeSilentPeers()", "s.peers.Snapshot().ListLivePeers()")},
+		edits: []edit{replace("s.peers.ExcludeSilentPeers()", "s.peers.GetView().ListLivePeers()")},
 	},
 	{
 		name: "R4-cycle-before-sync", guard: test{"internal/replica/store", "TestCheckpointWaitsForTheCycleInProgress"}, expected: `preceded the end of the cycle`,

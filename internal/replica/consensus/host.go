@@ -49,7 +49,7 @@ type Host interface {
 type Conditions struct {
 	// Now was read after the cycle's requests had arrived.
 	Now   hlc.Reading
-	Peers *lease.Snapshot
+	Peers *lease.View
 	// SyncedSequence is the newest write of the Raft log that may be acknowledged.
 	SyncedSequence raftlog.Sequence
 	// SyncLatency is the duration of the log's longest recent sync, or of the one in progress.

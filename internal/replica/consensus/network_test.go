@@ -72,7 +72,7 @@ func (c *testCluster) getFilterAction(from, to *testNode, kind string) filterAct
 }
 
 func (c *testCluster) send(from *testNode, to keyspace.NodeID, p packet) {
-	p.from, p.to, p.boot = from, c.nodes[to-1], from.table.Snapshot().Runs.GetBoot()
+	p.from, p.to, p.boot = from, c.nodes[to-1], from.table.GetView().Runs.GetBoot()
 	c.packets = append(c.packets, p)
 }
 
@@ -89,7 +89,7 @@ func (c *testCluster) deliverPackets() {
 			held = append(held, p)
 			continue
 		}
-		isDelivered := action == actionPass && p.to.isRunning() && p.to.table.Snapshot().GetPeer(p.from.id).Runs.GetBoot() == p.boot
+		isDelivered := action == actionPass && p.to.isRunning() && p.to.table.GetView().GetPeer(p.from.id).Runs.GetBoot() == p.boot
 		if isDelivered {
 			c.tracePacket(p)
 			p.to.receivePacket(p)
@@ -134,7 +134,7 @@ func (n *testNode) sendHeartbeat(to *testNode) {
 	if n == to || !n.isRunning() || !to.isRunning() || n.cluster.getFilterAction(n, to, nodeHeartbeatKind) != actionPass {
 		return
 	}
-	runs, heartbeat := n.table.Snapshot().Runs, n.table.MakeHeartbeat(to.id, n.readClock())
+	runs, heartbeat := n.table.GetView().Runs, n.table.MakeHeartbeat(to.id, n.readClock())
 	origin := lease.Origin{Boot: runs.GetBoot(), Sequence: runs.MakeStartWitness(n.id).Sequence, Runs: heartbeat.Runs}
 	switch _, admission := to.table.Admit(n.id, origin, to.readClock()); admission {
 	case lease.Admitted:

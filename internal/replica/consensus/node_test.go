@@ -136,7 +136,7 @@ func (n *testNode) propose(command *wire.Command) {
 
 func (n *testNode) Conditions() *Conditions {
 	c := &n.conditions
-	c.Now, c.Peers, c.SyncedSequence = n.readClock(), n.table.Snapshot(), n.log.syncedSequence
+	c.Now, c.Peers, c.SyncedSequence = n.readClock(), n.table.GetView(), n.log.syncedSequence
 	c.WaitsForLeases = n.cluster.now-n.startedAt < lease.Period
 	return c
 }

@@ -58,7 +58,7 @@ func TestPreCandidateDoesNotBind(t *testing.T) {
 	log, err := raftlog.Open("log", raftlog.Options{FS: vfs.NewMem(), SegmentBytes: 64 << 10, Logger: logger})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, log.Close()) })
-	host := &followerHost{conditions: Conditions{Now: now, Peers: table.Snapshot()}}
+	host := &followerHost{conditions: Conditions{Now: now, Peers: table.GetView()}}
 	// Open resets the log of a new shard, which is the unsynced mutation.
 	member, err := Open(&Config{Node: self, Counters: &Counters{}, Logger: logger}, host, host,
 		NewState(descriptor), log.OpenGroup(raftlog.GroupID{Shard: descriptor.ID(), Replica: self}), &Promise{})

@@ -15,7 +15,7 @@ type quorumGrant struct {
 	// The values are for peers and the applied descriptor, unless peers is nil. They are never carried
 	// over to another configuration: grants bind only elections one membership step away, and the
 	// high-water mark in each step's entry binds the later ones (B6).
-	peers      *lease.Snapshot
+	peers      *lease.View
 	ceiling    hlc.Timestamp
 	leaseUntil time.Duration
 	supporters Supporters

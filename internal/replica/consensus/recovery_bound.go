@@ -122,7 +122,7 @@ func (s answerSet) listRequired(requester keyspace.ReplicaID) (required []*wire.
 
 // isComplete requires answers to queries that followed the last loss of state of every required member. Otherwise a leader
 // could commit with a forgotten acknowledgement after one member's answer, and lose the unsynced entry before its own.
-func (s answerSet) isComplete(required []*wire.Replica, peers *lease.Snapshot) bool {
+func (s answerSet) isComplete(required []*wire.Replica, peers *lease.View) bool {
 	var barrier time.Duration
 	for _, member := range required {
 		answer := s.find(member.ID())
@@ -139,7 +139,7 @@ func (s answerSet) isComplete(required []*wire.Replica, peers *lease.Snapshot) b
 
 // findExempt returns the one required member whose answer the checkpoint replaces, or nil (R4). Two such members could have
 // changed the membership between themselves, so all others that the checkpoint lacks, such as a new learner, must answer.
-func (c *Checkpoint) findExempt(shard *wire.Descriptor, required []*wire.Replica, answers answerSet, peers *lease.Snapshot) *wire.Replica {
+func (c *Checkpoint) findExempt(shard *wire.Descriptor, required []*wire.Replica, answers answerSet, peers *lease.View) *wire.Replica {
 	// safeguard: R4-confirmed-spans, R4-not-for-catalog
 	if c == nil || shard.ID() == keyspace.CatalogShard || !c.Spans.Covers(shard.Span()) {
 		return nil

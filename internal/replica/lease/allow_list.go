@@ -8,17 +8,17 @@ import (
 )
 
 // HasAllowList reports whether the catalog may hold a checkpoint of this node (R4).
-func (s *Snapshot) HasAllowList() bool { return s.allowList != nil }
+func (v *View) HasAllowList() bool { return v.allowList != nil }
 
 // IsExcluded reports whether this node must not work with node in a data shard.
-func (s *Snapshot) IsExcluded(node keyspace.NodeID) bool {
-	return s.allowList != nil && !slices.Contains(s.allowList.NodeIds, uint64(node))
+func (v *View) IsExcluded(node keyspace.NodeID) bool {
+	return v.allowList != nil && !slices.Contains(v.allowList.NodeIds, uint64(node))
 }
 
 // ListLivePeers returns the live peers' runs, in node order.
-func (s *Snapshot) ListLivePeers() (runs []*wire.PeerRun) {
-	for index := range s.peers {
-		if peer := &s.peers[index]; peer.IsAlive() {
+func (v *View) ListLivePeers() (runs []*wire.PeerRun) {
+	for index := range v.peers {
+		if peer := &v.peers[index]; peer.IsAlive() {
 			runs = append(runs, &wire.PeerRun{NodeId: uint64(peer.Node), BootId: uint64(peer.Boot)})
 		}
 	}
@@ -32,12 +32,12 @@ func (t *Table) ExcludeSilentPeers() []*wire.PeerRun {
 	defer t.mutex.Unlock()
 	list := &wire.AllowList{}
 	for _, peer := range t.peers {
-		if peer.IsAlive() && !t.Snapshot().IsExcluded(peer.Node) {
+		if peer.IsAlive() && !t.GetView().IsExcluded(peer.Node) {
 			list.NodeIds = append(list.NodeIds, uint64(peer.Node))
 		}
 	}
 	t.setAllowList(list)
-	return t.Snapshot().ListLivePeers()
+	return t.GetView().ListLivePeers()
 }
 
 // AllowPeers follows the commit of checkpoint in the catalog. One without spans excludes no node.

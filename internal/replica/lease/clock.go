@@ -43,23 +43,23 @@ func (p *Peer) hasRecentClock(now hlc.Reading) bool {
 }
 
 // AgreesWithClock reports whether node's clock was recently measured and is within the bound of now.
-func (s *Snapshot) AgreesWithClock(node keyspace.NodeID, now hlc.Reading) bool {
-	peer := s.GetPeer(node)
+func (v *View) AgreesWithClock(node keyspace.NodeID, now hlc.Reading) bool {
+	peer := v.GetPeer(node)
 	// safeguard: peer-clock-check
-	return peer.hasRecentClock(now) && peer.clock.Admits(now.Offset(), s.maxClockSkew)
+	return peer.hasRecentClock(now) && peer.clock.Admits(now.Offset(), v.maxClockSkew)
 }
 
 // HaveAgreeingClocks is AgreesWithClock for the clocks of two peers.
-func (s *Snapshot) HaveAgreeingClocks(first, second keyspace.NodeID, now hlc.Reading) bool {
-	a, b := s.GetPeer(first), s.GetPeer(second)
-	return a.hasRecentClock(now) && b.hasRecentClock(now) && max(a.clock.Low-b.clock.High, b.clock.Low-a.clock.High) <= s.maxClockSkew
+func (v *View) HaveAgreeingClocks(first, second keyspace.NodeID, now hlc.Reading) bool {
+	a, b := v.GetPeer(first), v.GetPeer(second)
+	return a.hasRecentClock(now) && b.hasRecentClock(now) && max(a.clock.Low-b.clock.High, b.clock.Low-a.clock.High) <= v.maxClockSkew
 }
 
 // EstimateClockOffset returns how far the local clock is ahead of the median of its own and its peers' clocks.
-func (s *Snapshot) EstimateClockOffset(now hlc.Reading) time.Duration {
+func (v *View) EstimateClockOffset(now hlc.Reading) time.Duration {
 	offsets := []time.Duration{0}
-	for index := range s.peers {
-		if peer := &s.peers[index]; peer.hasRecentClock(now) {
+	for index := range v.peers {
+		if peer := &v.peers[index]; peer.hasRecentClock(now) {
 			offsets = append(offsets, now.Offset()-peer.clock.Low-(peer.clock.High-peer.clock.Low)/2)
 		}
 	}

@@ -23,10 +23,10 @@ func TestOnlyAClockOutsideTheBoundIsRefused(t *testing.T) {
 	for _, offset := range []time.Duration{testMaxClockSkew, -testMaxClockSkew, testMaxClockSkew + 1, -testMaxClockSkew - 1, time.Hour} {
 		_, nodes := startTriple([3]time.Duration{offset})
 		skewed, other, isInBound := nodes[0], nodes[1], offset.Abs() <= testMaxClockSkew
-		require.Equal(t, isInBound, other.Snapshot().AgreesWithClock(skewed.id, other.read()), offset)
+		require.Equal(t, isInBound, other.GetView().AgreesWithClock(skewed.id, other.read()), offset)
 		require.Equal(t, isInBound, skewed.findPeer(other).Grant.Ceiling != 0, offset)
-		require.Equal(t, offset, skewed.Snapshot().EstimateClockOffset(skewed.read()))
-		require.Less(t, other.Snapshot().MaxGranted.Sub(other.read().Timestamp()), 2*time.Second, offset)
+		require.Equal(t, offset, skewed.GetView().EstimateClockOffset(skewed.read()))
+		require.Less(t, other.GetView().MaxGranted.Sub(other.read().Timestamp()), 2*time.Second, offset)
 	}
 }
 
@@ -34,7 +34,7 @@ func TestWallClockStepIsDetectedWithoutAMessage(t *testing.T) {
 	_, nodes := startTriple([3]time.Duration{})
 	for _, offset := range []time.Duration{0, time.Second, 0, -time.Second, 300 * time.Millisecond} {
 		nodes[0].wallOffset = offset
-		require.Equal(t, offset.Abs() <= testMaxClockSkew, nodes[0].Snapshot().AgreesWithClock(nodes[1].id, nodes[0].read()), offset)
+		require.Equal(t, offset.Abs() <= testMaxClockSkew, nodes[0].GetView().AgreesWithClock(nodes[1].id, nodes[0].read()), offset)
 	}
 }
 
@@ -45,7 +45,7 @@ func TestUnverifiedClockNeitherRequestsNorGrantsACeiling(t *testing.T) {
 	network.runRounds(4, unverified, other)
 	require.True(t, other.findPeer(unverified).ClockUnhealthy)
 	for _, node := range []*testNode{unverified, other} {
-		require.Less(t, node.Snapshot().MaxGranted, node.read().Timestamp().Add(-time.Minute))
+		require.Less(t, node.GetView().MaxGranted, node.read().Timestamp().Add(-time.Minute))
 	}
 	unverified.isUnverified = false
 	network.runRounds(3, unverified, other)
@@ -56,7 +56,7 @@ func TestUnverifiedClockNeitherRequestsNorGrantsACeiling(t *testing.T) {
 func TestSuccessiveFloorsDoNotAddUpRoundTrips(t *testing.T) {
 	network, node, peer := startPair()
 	for range 20 {
-		node.Demand(node.Snapshot().MaxGranted+1, node.read())
+		node.Demand(node.GetView().MaxGranted+1, node.read())
 		request := node.send(peer)
 		require.LessOrEqual(t, hlc.Timestamp(request.heartbeat.RequestedCeiling).Sub(node.read().Timestamp()),
 			testMaxClockSkew+ceilingWindow/2+maxRoundTrip+grantSlack, "the round trips of successive floors added up")
@@ -74,13 +74,13 @@ func TestRequestOfAnUndetectedWrongClockIsRefused(t *testing.T) {
 	network, nodes := startTriple([3]time.Duration{})
 	skewed, grantor := nodes[0], nodes[1]
 	network.runRounds(int(estimateLifetime/HeartbeatInterval), nodes[1:]...)
-	require.False(t, skewed.Snapshot().AgreesWithClock(grantor.id, skewed.read()))
+	require.False(t, skewed.GetView().AgreesWithClock(grantor.id, skewed.read()))
 	for _, skewed.wallOffset = range []time.Duration{time.Hour, 3 * time.Second} {
 		frame := skewed.send(grantor)
 		require.NotZero(t, frame.heartbeat.RequestedCeiling)
 		grantor.receive(frame)
 		grantor.sync()
-		require.Less(t, grantor.Snapshot().MaxGranted.Sub(grantor.read().Timestamp()), 2*time.Second, "a wrong clock obtained a grant")
+		require.Less(t, grantor.GetView().MaxGranted.Sub(grantor.read().Timestamp()), 2*time.Second, "a wrong clock obtained a grant")
 	}
 }
 
@@ -95,9 +95,9 @@ func TestSlowRoundTripIsNoEvidenceOfSkew(t *testing.T) {
 			frame := sender.send(receiver)
 			network.elapsed += delays[round%2]
 			receiver.receive(frame)
-			require.True(t, round == 0 || receiver.Snapshot().AgreesWithClock(sender.id, receiver.read()), delays)
+			require.True(t, round == 0 || receiver.GetView().AgreesWithClock(sender.id, receiver.read()), delays)
 		}
-		require.True(t, nodes[0].Snapshot().AgreesWithClock(nodes[1].id, nodes[0].read()), delays)
+		require.True(t, nodes[0].GetView().AgreesWithClock(nodes[1].id, nodes[0].read()), delays)
 		require.Greater(t, nodes[0].findPeer(nodes[1]).Grant.Ceiling, nodes[0].read().Timestamp(), "the grant must outlast its own round trip")
 	}
 }
@@ -108,5 +108,5 @@ func TestSlowSampleDoesNotWidenAPreciseEstimate(t *testing.T) {
 	network.elapsed += 3 * time.Second
 	node.receive(frame)
 	node.wallOffset = time.Second
-	require.False(t, node.Snapshot().AgreesWithClock(peer.id, node.read()))
+	require.False(t, node.GetView().AgreesWithClock(peer.id, node.read()))
 }

@@ -19,7 +19,7 @@ type delays struct {
 func (t *Table) ObserveFailedCall(node keyspace.NodeID, wait time.Duration, now hlc.Reading) (isAlive bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if isAlive = t.Snapshot().GetPeer(node).IsAlive(); isAlive {
+	if isAlive = t.GetView().GetPeer(node).IsAlive(); isAlive {
 		t.getPeer(node).delays.call.Observe(wait, now.Monotonic)
 	}
 	return isAlive

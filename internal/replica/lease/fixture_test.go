@@ -104,4 +104,4 @@ func (n *testNode) receive(frame testFrame) (reaction Reaction, isAdmitted bool)
 	return reaction, isAdmitted
 }
 
-func (n *testNode) findPeer(other *testNode) *Peer { return n.Snapshot().GetPeer(other.id) }
+func (n *testNode) findPeer(other *testNode) *Peer { return n.GetView().GetPeer(other.id) }

@@ -36,7 +36,7 @@ func (t *Table) Demand(timestamp hlc.Timestamp, now hlc.Reading) (isUnrequested 
 
 // GetHighestTimestamp returns the highest ceiling that this node has granted, or timestamp that its leaders must continue from.
 func (t *Table) GetHighestTimestamp() hlc.Timestamp {
-	return max(t.Snapshot().MaxGranted, hlc.Timestamp(t.demand.Load()))
+	return max(t.GetView().MaxGranted, hlc.Timestamp(t.demand.Load()))
 }
 
 // ComputeMaxCeilingLead returns how far a node's max_granted can be ahead of its clock while no clock has been wrong:
@@ -47,10 +47,10 @@ func ComputeMaxCeilingLead(maxClockSkew time.Duration) time.Duration {
 
 // IsFloorPremature reports whether a new leader must wait for its clock to approach floor (T4). A request allows for a slow
 // round trip, but may be granted at once. A floor beyond that allowance is from a clock error, which the cluster's time covers.
-func (s *Snapshot) IsFloorPremature(floor hlc.Timestamp, now hlc.Reading) bool {
+func (v *View) IsFloorPremature(floor hlc.Timestamp, now hlc.Reading) bool {
 	lead := floor.Sub(now.Timestamp())
 	// safeguard: T4-premature-floor
-	return lead > s.maxClockSkew+ceilingWindow*3/2 && lead <= ComputeMaxCeilingLead(s.maxClockSkew)
+	return lead > v.maxClockSkew+ceilingWindow*3/2 && lead <= ComputeMaxCeilingLead(v.maxClockSkew)
 }
 
 // getCeilingWindow is about as long as a failover under lease, so that a successor's floor is hardly ahead of the fastest clock.
@@ -72,12 +72,12 @@ func (t *Table) getCeilingLimit(now hlc.Reading) hlc.Timestamp {
 
 // EstimateHeadroom returns how far a majority's ceiling is above the timestamps in use, for a shard of three replicas on the best peers.
 func (t *Table) EstimateHeadroom(now hlc.Reading) time.Duration {
-	snapshot := t.Snapshot()
-	ceiling := snapshot.MaxGranted
-	if len(snapshot.peers) > 0 {
+	view := t.GetView()
+	ceiling := view.MaxGranted
+	if len(view.peers) > 0 {
 		var highest, second hlc.Timestamp
-		for index := range snapshot.peers {
-			granted := snapshot.peers[index].Grant.Ceiling
+		for index := range view.peers {
+			granted := view.peers[index].Grant.Ceiling
 			highest, second = max(highest, granted), max(second, min(highest, granted))
 		}
 		ceiling = max(second, min(highest, ceiling))

@@ -73,12 +73,12 @@ func TestNodeRecordsOnlyCeilingsThatWereAccepted(t *testing.T) {
 	node, peer := network.startNode(1), network.startNode(2)
 	node.send(peer)
 	node.sync()
-	require.Less(t, node.Snapshot().MaxGranted, node.read().Timestamp())
+	require.Less(t, node.GetView().MaxGranted, node.read().Timestamp())
 
 	node.GrantToSelf(node.read())
-	require.Less(t, node.Snapshot().MaxGranted, node.read().Timestamp(), "the grant is not durable yet")
+	require.Less(t, node.GetView().MaxGranted, node.read().Timestamp(), "the grant is not durable yet")
 	node.sync()
-	require.Greater(t, node.Snapshot().MaxGranted, node.read().Timestamp())
+	require.Greater(t, node.GetView().MaxGranted, node.read().Timestamp())
 }
 
 // These are the two promises of the package comment, under loss, delay, duplication, restarts and clock steps.
@@ -125,8 +125,8 @@ func TestGrantsAreKeptUnderRandomFaults(t *testing.T) {
 					switch {
 					case uint64(grant.Ceiling) > grantor.record.MaxGranted:
 						t.Fatalf("grant %+v is above the durable max_granted %d", grant, grantor.record.MaxGranted)
-					case hasEnded && grant.Ceiling > grantor.Snapshot().EndedFloor:
-						t.Fatalf("grant %+v of an ended epoch is above the floor %d", grant, grantor.Snapshot().EndedFloor)
+					case hasEnded && grant.Ceiling > grantor.GetView().EndedFloor:
+						t.Fatalf("grant %+v of an ended epoch is above the floor %d", grant, grantor.GetView().EndedFloor)
 					case hasEnded && network.elapsed >= votesAllowedAt[1-index] && holder.read().Monotonic < grant.LeaseUntil:
 						t.Fatalf("node %d may vote during the lease of grant %+v", grantor.id, grant)
 					}

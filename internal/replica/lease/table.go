@@ -72,7 +72,7 @@ type Table struct {
 	minLease     time.Duration
 	runs         RunHistory
 
-	snapshot atomic.Pointer[Snapshot]
+	view atomic.Pointer[View]
 	// demand is the highest timestamp that a local leader has used or waits for.
 	demand atomic.Uint64
 	// lastRequested is the ceiling that the newest heartbeat asked for, before its allowance for the round trip.

@@ -9,7 +9,7 @@ import (
 
 func TestSilenceEndsTheEpochAndRaisesTheFloor(t *testing.T) {
 	network, holder, grantor := startPair()
-	grant, before := holder.findPeer(grantor).Grant, grantor.Snapshot()
+	grant, before := holder.findPeer(grantor).Grant, grantor.GetView()
 	require.NotZero(t, grant.Ceiling)
 	require.Zero(t, before.EndedFloor)
 
@@ -20,16 +20,16 @@ func TestSilenceEndsTheEpochAndRaisesTheFloor(t *testing.T) {
 	network.elapsed++
 	grantor.EndSilentEpochs(grantor.read())
 	require.False(t, grantor.findPeer(holder).IsAlive())
-	require.Equal(t, grant.Ceiling, grantor.Snapshot().EndedFloor)
-	require.Greater(t, grantor.Snapshot().Version, before.Version)
+	require.Equal(t, grant.Ceiling, grantor.GetView().EndedFloor)
+	require.Greater(t, grantor.GetView().Version, before.Version)
 	require.True(t, before.GetPeer(holder.id).IsAlive(), "a snapshot is immutable")
 
-	holderVersion := holder.Snapshot().Version
+	holderVersion := holder.GetView().Version
 	reaction, _ := grantor.receive(holder.send(grantor))
 	require.True(t, reaction.IsFirst)
 	holder.receive(grantor.send(holder))
 	require.Greater(t, holder.findPeer(grantor).Grant.Epoch, grant.Epoch)
-	require.Greater(t, holder.Snapshot().Version, holderVersion)
+	require.Greater(t, holder.GetView().Version, holderVersion)
 }
 
 func TestFramesWithoutHeartbeatsExtendAnEpochForALimitedTime(t *testing.T) {
@@ -45,10 +45,10 @@ func TestFramesWithoutHeartbeatsExtendAnEpochForALimitedTime(t *testing.T) {
 // Idle replicas are ticked whenever the version changes.
 func TestRenewalsKeepTheVersion(t *testing.T) {
 	network, first, second := startPair()
-	version := first.Snapshot().Version
+	version := first.GetView().Version
 	network.runRounds(20, first, second)
 	first.EndSilentEpochs(first.read())
-	require.Equal(t, version, first.Snapshot().Version)
+	require.Equal(t, version, first.GetView().Version)
 }
 
 func TestTheHistoryOfANewBootEndsTheEpoch(t *testing.T) {
@@ -63,7 +63,7 @@ func TestTheHistoryOfANewBootEndsTheEpoch(t *testing.T) {
 	require.Equal(t, Admitted, admission)
 	require.False(t, grantor.findPeer(holder).IsAlive())
 	require.Zero(t, grantor.findPeer(holder).Grant)
-	require.Equal(t, grant.Ceiling, grantor.Snapshot().EndedFloor)
+	require.Equal(t, grant.Ceiling, grantor.GetView().EndedFloor)
 }
 
 // The earlier run may continue on a copy of the disk.
@@ -85,7 +85,7 @@ func TestRestartKeepsTheFloorAndStartsANewEpoch(t *testing.T) {
 	grant := holder.findPeer(grantor).Grant
 	grantor.wallOffset = -600 * time.Millisecond
 	grantor.restart()
-	require.GreaterOrEqual(t, grantor.Snapshot().EndedFloor, grant.Ceiling)
+	require.GreaterOrEqual(t, grantor.GetView().EndedFloor, grant.Ceiling)
 	network.runRounds(2, holder, grantor)
 	require.NotContains(t, []Epoch{0, grant.Epoch}, holder.findPeer(grantor).Grant.Epoch)
 }

@@ -44,7 +44,7 @@ type checkpointer struct {
 
 // maintain fails the store only for a rollback. The next call repeats an update that failed otherwise.
 func (c *checkpointer) maintain() {
-	s, peers := c.store, c.store.peers.Snapshot()
+	s, peers := c.store, c.store.peers.GetView()
 	now := s.config.Clock.Read().Monotonic
 	nodes, _ := s.registry.updatePeerNodes(s.config.Node)
 	silent := slices.DeleteFunc(slices.Clone(nodes), func(node keyspace.NodeID) bool {
@@ -62,7 +62,7 @@ func (c *checkpointer) maintain() {
 	}
 }
 
-func (c *checkpointer) isUpdateDue(peers *lease.Snapshot, silent []keyspace.NodeID) bool {
+func (c *checkpointer) isUpdateDue(peers *lease.View, silent []keyspace.NodeID) bool {
 	if len(silent) == 0 || !peers.HasAllowList() || c.committed == nil {
 		return len(silent) > 0 || peers.HasAllowList()
 	}
@@ -102,7 +102,7 @@ func (c *checkpointer) update(hasSilentPeer bool) error {
 	case isInherited || (len(stored.Spans) > 0 && c.isInheritedInUse()):
 		// The stable sort keeps the stored run of each peer.
 		// safeguard: R4-stored-runs
-		next.Spans, next.Peers = stored.Spans, slices.Concat(stored.Peers, s.peers.Snapshot().ListLivePeers())
+		next.Spans, next.Peers = stored.Spans, slices.Concat(stored.Peers, s.peers.GetView().ListLivePeers())
 		slices.SortStableFunc(next.Peers, func(a, b *wire.PeerRun) int { return cmp.Compare(a.NodeId, b.NodeId) })
 		next.Peers = slices.CompactFunc(next.Peers, func(a, b *wire.PeerRun) bool { return a.NodeId == b.NodeId })
 	default:
@@ -130,7 +130,7 @@ func (c *checkpointer) update(hasSilentPeer bool) error {
 // compareAndSwap replaces expected by next, unless that is nil, and returns the stored checkpoint.
 // The condition keeps an outdated read from restoring a checkpoint that was withdrawn.
 func (c *checkpointer) compareAndSwap(expected, next *wire.Checkpoint) (*wire.Checkpoint, error) {
-	s, runs := c.store, c.store.peers.Snapshot().Runs
+	s, runs := c.store, c.store.peers.GetView().Runs
 	ctx, cancel := s.config.Runtime.WithTimeout(s.ctx, checkpointTimeout)
 	defer cancel()
 	request := &wire.CheckpointRequest{

@@ -12,7 +12,7 @@ import (
 )
 
 func (f *storeFixture) isExcluded(node keyspace.NodeID) bool {
-	return f.store.peers.Snapshot().IsExcluded(node)
+	return f.store.peers.GetView().IsExcluded(node)
 }
 
 func (f *storeFixture) stopPeer(node keyspace.NodeID) {

@@ -14,11 +14,11 @@ import (
 // A starting node serves nothing for a lease period, so its first check may take that long.
 func (s *Store) ClockStatus() (offset time.Duration, isHealthy bool) {
 	now := s.config.Clock.Read()
-	return s.peers.Snapshot().EstimateClockOffset(now), !now.IsUnverified || now.Monotonic-s.startedAt < lease.Period
+	return s.peers.GetView().EstimateClockOffset(now), !now.IsUnverified || now.Monotonic-s.startedAt < lease.Period
 }
 
 func (s *Store) hasSkewedMember(descriptor *wire.Descriptor, now hlc.Reading) bool {
-	peers := s.peers.Snapshot()
+	peers := s.peers.GetView()
 	return slices.ContainsFunc(descriptor.GetReplicas(), func(member *wire.Replica) bool {
 		peer := peers.GetPeer(member.Node())
 		isMeasured := peer.IsAlive() && peer.Grant.Epoch != 0
@@ -28,7 +28,7 @@ func (s *Store) hasSkewedMember(descriptor *wire.Descriptor, now hlc.Reading) bo
 
 // lacksVerifiedMajority reports whether request's shard has a live majority, but none with verified clocks.
 func (s *Store) lacksVerifiedMajority(request *wire.Request, now hlc.Reading) bool {
-	replica, peers := s.registry.get(keyspace.ShardID(request.ShardId)), s.peers.Snapshot()
+	replica, peers := s.registry.get(keyspace.ShardID(request.ShardId)), s.peers.GetView()
 	if replica == nil {
 		return false
 	}

@@ -40,13 +40,13 @@ func TestConfirmationOutlastsTheProcessWithItsFloor(t *testing.T) {
 		f.reboot()
 		span, floor := keyspace.TenantSpan(7), f.Read().Timestamp()
 		require.False(f, f.store.confirmations.covers(span))
-		require.Less(f, f.store.peers.Snapshot().EndedFloor, floor)
+		require.Less(f, f.store.peers.GetView().EndedFloor, floor)
 		f.runUnlocked(func() { f.store.workers[0].ConfirmSpan(span, floor) })
 		f.runUnlocked(f.store.Close)
 		f.openStore()
 		require.True(f, f.store.confirmations.covers(span))
 		require.False(f, f.store.confirmations.covers(keyspace.TenantSpan(8)))
-		require.GreaterOrEqual(f, f.store.peers.Snapshot().EndedFloor, floor, "the restart lost the floor")
+		require.GreaterOrEqual(f, f.store.peers.GetView().EndedFloor, floor, "the restart lost the floor")
 	})
 }
 

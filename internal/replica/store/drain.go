@@ -24,7 +24,7 @@ func (s *Store) Drain(ctx context.Context) error {
 // isStillNeeded reports whether the shard has yet to get a leader elsewhere, which may need this node's
 // vote, or has a voter that is catching up, as in a rolling restart, and could not yet complete a majority.
 func (s *Store) isStillNeeded(replica *shard.Replica) bool {
-	status, peers := replica.Status(), s.peers.Snapshot()
+	status, peers := replica.Status(), s.peers.GetView()
 	return status.IsActive && slices.ContainsFunc(status.Descriptor.Replicas, func(member *wire.Replica) bool {
 		peer := peers.GetPeer(member.Node())
 		return member.IsVoter() && peer.IsAlive() && !peer.IsDraining && (status.IsLeader || status.Leader == 0 || peer.IsCatchingUp)
@@ -35,7 +35,7 @@ func (s *Store) isStillNeeded(replica *shard.Replica) bool {
 // Nodes that stop together do not count each other, so none of them waits.
 func (s *Store) isNeededForMajority(ctx context.Context) bool {
 	results := s.getPeerReplications(ctx)
-	led, peers := wire.LedShards{}, s.peers.Snapshot()
+	led, peers := wire.LedShards{}, s.peers.GetView()
 	for _, result := range results {
 		led.Add(result)
 	}

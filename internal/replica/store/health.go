@@ -90,7 +90,7 @@ func (s *Store) measureLoss(peerCount int, now time.Duration) time.Duration {
 		h.trafficCount, h.segmentsReadAt = trafficCount, now
 		var links []health.SegmentCounts
 		for peer, link := range s.config.TakeSegmentCounts() {
-			if s.peers.Snapshot().GetPeer(peer).IsAlive() {
+			if s.peers.GetView().GetPeer(peer).IsAlive() {
 				links = append(links, link)
 			}
 		}

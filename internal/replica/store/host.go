@@ -22,7 +22,7 @@ func (s *Store) readConditions() consensus.Conditions {
 	now := s.config.Clock.Read()
 	// safeguard: R1-record-before-acknowledgement, R4-exempts-silent-peer
 	return consensus.Conditions{
-		Peers:          s.peers.Snapshot(),
+		Peers:          s.peers.GetView(),
 		WaitsForLeases: now.Monotonic-s.startedAt < lease.Period,
 		Now:            now,
 		SyncedSequence: s.syncer.getAcknowledgedSequence(),

@@ -44,7 +44,7 @@ func (s *Store) sampleWriteLoad(now time.Duration) (writeRate float64, commitLat
 		l.syncLatency = latest
 	}
 	l.syncLatency += (min(latest, 2*l.syncLatency) - l.syncLatency) / 8
-	return writeRate, s.peers.Snapshot().RoundTrip + l.syncLatency
+	return writeRate, s.peers.GetView().RoundTrip + l.syncLatency
 }
 
 // reactToLoad passes the last interval's load to the engine, the Batcher and the scheduler.

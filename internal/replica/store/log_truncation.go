@@ -53,7 +53,7 @@ type logTruncator struct {
 
 // observePeers keeps the log for a peer that is down or has just started, on followers too, since any of them may lead when it returns.
 // The leaders hold what it needs once they have found its last entry.
-func (t *logTruncator) observePeers(peers *lease.Snapshot, now time.Duration) {
+func (t *logTruncator) observePeers(peers *lease.View, now time.Duration) {
 	if t.retention > 0 && slices.ContainsFunc(t.registry.getPeerNodes(), func(node keyspace.NodeID) bool {
 		peer := peers.GetPeer(node)
 		return (!peer.IsAlive() && now-peer.HeartbeatAt < t.retention) || (peer.IsCatchingUp && now-peer.AdmittedAt < t.retention)

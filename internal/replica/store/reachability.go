@@ -9,7 +9,7 @@ import (
 
 // ReachesAnyQuorum reports whether this node and the peers that it exchanges heartbeats with, in both directions, are a majority of one of its shards.
 func (s *Store) ReachesAnyQuorum() bool {
-	peers := s.peers.Snapshot()
+	peers := s.peers.GetView()
 	isReachable := func(member *wire.Replica) bool {
 		peer := peers.GetPeer(member.Node())
 		return member.Node() == s.config.Node || (peer.IsAlive() && peer.Grant.Epoch != 0)

@@ -29,7 +29,7 @@ func (s *Store) runForReplica(descriptor *wire.Descriptor, action func(*worker, 
 
 // ListProgress describes every replica, with the descriptors that they had at one moment.
 func (s *Store) ListProgress() (*wire.ReplicaInventory, error) {
-	inventory := &wire.ReplicaInventory{Floor: uint64(s.peers.Snapshot().MaxGranted), Excluded: s.tombstones.listExcluded()}
+	inventory := &wire.ReplicaInventory{Floor: uint64(s.peers.GetView().MaxGranted), Excluded: s.tombstones.listExcluded()}
 	if now := s.config.Clock.Read(); !now.IsUnverified {
 		inventory.Floor = max(inventory.Floor, uint64(now.Timestamp()))
 	}
@@ -189,7 +189,7 @@ func (s *Store) writeRebuiltShards(survivor *wire.Descriptor, created []mvcc.Sto
 
 // ListLivePeerIDs returns the nodes whose heartbeats arrive, in ascending order.
 func (s *Store) ListLivePeerIDs() (ids []uint64) {
-	for _, run := range s.peers.Snapshot().ListLivePeers() {
+	for _, run := range s.peers.GetView().ListLivePeers() {
 		ids = append(ids, run.NodeId)
 	}
 	return ids

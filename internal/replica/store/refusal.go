@@ -17,7 +17,7 @@ func (s *Store) MakePeerRecord() *wire.PeerRecord {
 
 // sendRefusal tells the run boot of node `to` that its history lacks the log sequence number remembered (S4).
 func (s *Store) sendRefusal(to keyspace.NodeID, boot lease.BootID, remembered uint64) {
-	history := wire.Marshal(&wire.PeerRecord{Runs: s.peers.Snapshot().Runs})
+	history := wire.Marshal(&wire.PeerRecord{Runs: s.peers.GetView().Runs})
 	s.config.Network.SendUrgent(to, append(appendNumbers(s.newFrame(frameRolledBack, len(history)), uint64(boot), remembered), history...))
 }
 

@@ -61,7 +61,7 @@ func (s *Store) answerReplicationRequest(ctx context.Context, body []byte) ([]by
 
 // getPeerReplications asks this node and its live peers about the shards with a voter here. The result for a node that does not answer is nil.
 func (s *Store) getPeerReplications(ctx context.Context) []*wire.NodeReplication {
-	peers := s.peers.Snapshot()
+	peers := s.peers.GetView()
 	nodes := slices.DeleteFunc(slices.Clone(s.registry.getPeerNodes()), func(node keyspace.NodeID) bool { return !peers.GetPeer(node).IsAlive() })
 	nodes = append(nodes, s.config.Node)
 	results := make([]*wire.NodeReplication, len(nodes))
@@ -114,7 +114,7 @@ func (s *Store) collectReplication(ctx context.Context, voter keyspace.NodeID) (
 			}
 		}
 		pending = slices.DeleteFunc(pending, func(collector *replicationCollector) bool { return len(collector.pending) == 0 })
-		peers := s.peers.Snapshot()
+		peers := s.peers.GetView()
 		silentNodes = slices.DeleteFunc(silentNodes, func(node keyspace.NodeID) bool { return peers.GetPeer(node).IsAlive() })
 		if len(pending)+len(silentNodes) == 0 || s.ReadMonotonic() >= deadline {
 			break

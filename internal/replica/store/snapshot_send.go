@@ -48,7 +48,7 @@ func (d *snapshotSender) startSnapshot(from *shard.Replica, to *wire.Replica, is
 func (d *snapshotSender) sendSnapshot(from *shard.Replica, to *wire.Replica, isNeeded bool) (err error) {
 	s, status := d.store, from.Status()
 	isCurrent := func() bool {
-		return status.View.IsValid() && s.peers.Snapshot().GetPeer(to.Node()).IsAlive()
+		return status.View.IsValid() && s.peers.GetView().GetPeer(to.Node()).IsAlive()
 	}
 	if !isCurrent() {
 		return errSnapshotObsolete

@@ -229,7 +229,7 @@ func (s *Store) runMaintenance() {
 	s.sweeper.scheduleCleaning()
 	s.backlogs.removeExpired(s.ReadMonotonic())
 	s.spaceGuard.removeEndedShortages(0)
-	s.truncator.observePeers(s.peers.Snapshot(), s.ReadMonotonic())
+	s.truncator.observePeers(s.peers.GetView(), s.ReadMonotonic())
 	if !s.check(s.truncator.scheduleTruncation()) {
 		return
 	}

@@ -39,7 +39,7 @@ func (t *ticker) tick(interval time.Duration) {
 	}
 	s.tickHealth(now, interval)
 	s.safePoints.advance(now.Monotonic)
-	version := s.peers.Snapshot().Version
+	version := s.peers.GetView().Version
 	isDue := version != t.tickedVersion || now.Monotonic-t.tickedAllAt >= idleWorkerTickInterval
 	if isDue {
 		t.tickedVersion, t.tickedAllAt = version, now.Monotonic

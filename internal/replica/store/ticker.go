@@ -59,7 +59,7 @@ func (t *ticker) runTicks() {
 
 func (t *ticker) isIdle() bool {
 	s := t.store
-	now, peers := s.config.Clock.Read(), s.peers.Snapshot()
+	now, peers := s.config.Clock.Read(), s.peers.GetView()
 	isOverdue := func(node keyspace.NodeID) bool {
 		peer := peers.GetPeer(node)
 		return peer.PreviousEpoch != 0 || (peer.IsAlive() && now.Monotonic-peer.HeartbeatAt >= heartbeatTimeout)

@@ -59,8 +59,8 @@ func (p *Peer) GetRoundTrip() time.Duration { return p.roundTrip }
 // IsAlive reports whether a frame from the peer arrived within the last Period.
 func (p *Peer) IsAlive() bool { return p.Epoch != 0 }
 
-// Snapshot is an immutable copy of a table, which workers read without a lock.
-type Snapshot struct {
+// View is an immutable copy of a table, which workers read without a lock.
+type View struct {
 	// Version rises whenever an epoch begins or ends, in either direction, or the allow-list changes.
 	Version uint64
 	// EndedFloor is at or above every ceiling that this node granted in an epoch that has ended (B5).
@@ -81,34 +81,34 @@ type Snapshot struct {
 var unknownPeer Peer
 
 // GetPeer returns node's state, which the caller must not modify. An unknown node has the zero state.
-func (s *Snapshot) GetPeer(node keyspace.NodeID) *Peer {
-	low, high := 0, len(s.peers)
+func (v *View) GetPeer(node keyspace.NodeID) *Peer {
+	low, high := 0, len(v.peers)
 	for low < high { // slices.BinarySearchFunc would copy a Peer for each comparison.
-		if middle := (low + high) / 2; s.peers[middle].Node < node {
+		if middle := (low + high) / 2; v.peers[middle].Node < node {
 			low = middle + 1
 		} else {
 			high = middle
 		}
 	}
-	if low == len(s.peers) || s.peers[low].Node != node {
+	if low == len(v.peers) || v.peers[low].Node != node {
 		return &unknownPeer
 	}
-	return &s.peers[low]
+	return &v.peers[low]
 }
 
-// Snapshot returns the table's present state.
-func (t *Table) Snapshot() *Snapshot { return t.snapshot.Load() }
+// GetView returns the table's present state.
+func (t *Table) GetView() *View { return t.view.Load() }
 
 func (t *Table) publish() {
-	snapshot := &Snapshot{
+	view := &View{
 		Version: t.version, EndedFloor: t.endedFloor, MaxGranted: t.maxGranted,
 		maxClockSkew: t.maxClockSkew, Runs: t.runs, allowList: t.allowList, peers: make([]Peer, len(t.peers)),
 	}
 	for index, peer := range t.peers {
-		snapshot.peers[index] = peer.Peer
+		view.peers[index] = peer.Peer
 		if peer.IsAlive() {
-			snapshot.RoundTrip = max(snapshot.RoundTrip, peer.roundTrip)
+			view.RoundTrip = max(view.RoundTrip, peer.roundTrip)
 		}
 	}
-	t.snapshot.Store(snapshot)
+	t.view.Store(view)
 }
