@@ -27,11 +27,11 @@ const (
 // membershipServer serves a Member over gRPC.
 type membershipServer struct {
 	wire.UnimplementedMembershipServer
-	member *membership.Member
+	membership *membership.Manager
 }
 
 func (s membershipServer) Exchange(_ context.Context, request *wire.Announcement) (*wire.Announcement, error) {
-	response, err := s.member.HandleExchange(request)
+	response, err := s.membership.HandleExchange(request)
 	if err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
@@ -44,7 +44,7 @@ func (s membershipServer) Init(ctx context.Context, request *wire.InitRequest) (
 		ctx, cancel = context.WithDeadline(ctx, deadline.Add(-min(initResponseMargin, time.Until(deadline)/4)))
 		defer cancel()
 	}
-	plan, err := s.member.Init(ctx, request)
+	plan, err := s.membership.Init(ctx, request)
 	if err != nil {
 		refusal := wire.ErrorResponse(err)
 		return &wire.InitResponse{Code: refusal.Code, Message: refusal.Message}, nil

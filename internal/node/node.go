@@ -201,7 +201,7 @@ func (p *process) openNetwork(config core.NetworkConfig) core.Network {
 		VersionGate:    p.node.GetVersionGate(),
 		ResolveAddress: config.ResolveAddress,
 		Address:        p.endpoints.grpcAdvertised,
-		CheckAddress:   p.node.Member().CheckAddress,
+		CheckAddress:   p.node.Membership().CheckAddress,
 		Dialer:         p.dialer,
 		DialOptions:    p.dialOptions,
 		Handler:        config.Handler,

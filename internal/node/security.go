@@ -81,7 +81,7 @@ type tokenPeers struct {
 	node *core.Node
 }
 
-func (t tokenPeers) GetNodeID() uint64 { return t.node.Member().DescribeSelf().Id }
+func (t tokenPeers) GetNodeID() uint64 { return t.node.Membership().DescribeSelf().Id }
 
 func (t tokenPeers) GetDirectory() *wire.Directory { return t.node.Router().Directory() }
 

@@ -78,7 +78,7 @@ func (p *process) createServers() servers {
 	}, p.wrapAccepted)
 	grpcServer := server.NewGRPCServer(api, append(transport.ServerOptions(), streamServer.ShareListener(server.WrapServerCredentials(p.credentials)))...)
 	p.peerService.Register(grpcServer)
-	wire.RegisterMembershipServer(grpcServer, membershipServer{member: p.node.Member()})
+	wire.RegisterMembershipServer(grpcServer, membershipServer{membership: p.node.Membership()})
 	return servers{stream: streamServer, grpc: grpcServer, http: server.NewHTTPServer(api)}
 }
 

@@ -9,7 +9,7 @@ import (
 )
 
 // storeLostNodes commits the IDs that a node has reported as lost.
-func (s *session) storeLostNodes(ctx context.Context, ids []uint64) error {
+func (s *termState) storeLostNodes(ctx context.Context, ids []uint64) error {
 	for _, id := range ids {
 		if !s.cluster.canBecomeLost(keyspace.NodeID(id)) {
 			continue

@@ -10,7 +10,7 @@ import (
 )
 
 // startUpgrade refuses while a member is down, because the upgrade could then neither finish nor be undone.
-func (s *session) startUpgrade(ctx context.Context, version clusterversion.Version) error {
+func (s *termState) startUpgrade(ctx context.Context, version clusterversion.Version) error {
 	if version <= s.catalog.GetClusterVersion().Required {
 		return nil
 	}
@@ -22,7 +22,7 @@ func (s *session) startUpgrade(ctx context.Context, version clusterversion.Versi
 }
 
 // finishUpgrade activates the required version once every member has stored it.
-func (s *session) finishUpgrade(ctx context.Context) error {
+func (s *termState) finishUpgrade(ctx context.Context) error {
 	state := s.catalog.GetClusterVersion()
 	if state.Active == state.Required {
 		return nil
@@ -34,7 +34,7 @@ func (s *session) finishUpgrade(ctx context.Context) error {
 	return s.catalog.ActivateVersion(ctx, state.Required, hasStored)
 }
 
-func (s *session) encodeClusterVersion() *wire.ClusterVersion {
+func (s *termState) encodeClusterVersion() *wire.ClusterVersion {
 	return wire.EncodeClusterVersion(s.catalog.GetClusterVersion())
 }
 

@@ -71,8 +71,8 @@ type Config struct {
 // Controller runs on every node, and acts only while the local replica of the catalog leads.
 type Controller struct {
 	config Config
-	// session is nil unless this controller has taken over the catalog.
-	session atomic.Pointer[session]
+	// current is nil unless this controller has taken over the catalog.
+	current atomic.Pointer[termState]
 	// startError is set while the last attempt to take over has failed.
 	startError atomic.Pointer[error]
 	relay      relay
@@ -113,7 +113,7 @@ func (c *Controller) Run(ctx context.Context) {
 	}
 }
 
-// runTerm runs one session, at most until the local replica ceases to lead in term.
+// runTerm acts as the controller, at most until the local replica ceases to lead in term.
 func (c *Controller) runTerm(ctx context.Context, term uint64, timeout *catalog.RequestTimeout) {
 	ctx, cancel := context.WithCancel(ctx)
 	group := task.NewGroup(c.config.Runtime)
@@ -128,7 +128,7 @@ func (c *Controller) runTerm(ctx context.Context, term uint64, timeout *catalog.
 		}
 	})
 
-	started, err := startSession(ctx, c.config, term, timeout)
+	started, err := startTerm(ctx, c.config, term, timeout)
 	if err != nil {
 		if ctx.Err() == nil && c.startError.Swap(&err) == nil {
 			c.config.Logger.Warn("the controller cannot start yet", "term", term, "error", err)
@@ -136,15 +136,15 @@ func (c *Controller) runTerm(ctx context.Context, term uint64, timeout *catalog.
 		return
 	}
 	c.startError.Store(nil)
-	c.session.Store(started)
-	defer c.session.Store(nil)
+	c.current.Store(started)
+	defer c.current.Store(nil)
 	c.config.Logger.Info("the controller started", "term", term, "epoch", started.catalog.Epoch())
 	c.config.Logger.Info("the controller stopped", "term", term, "cause", started.run(ctx))
 }
 
 // CountUnavailableShards judges by the last reports. isActive is false unless this controller has taken over the catalog.
 func (c *Controller) CountUnavailableShards() (count uint64, isActive bool) {
-	current := c.session.Load()
+	current := c.current.Load()
 	if current == nil {
 		return 0, false
 	}
@@ -159,7 +159,7 @@ func (c *Controller) Handle(ctx context.Context, request *wire.Request) *wire.Re
 		return wire.Refusef(wire.Code_CODE_INVALID_ARGUMENT, "decoding the control request: %v", err)
 	}
 	var response *wire.Response
-	current, startError := c.session.Load(), c.startError.Load()
+	current, startError := c.current.Load(), c.startError.Load()
 	replica, hasReplica := c.config.Store.GetReplica(keyspace.CatalogShard)
 	switch {
 	case replica.IsLeader && current != nil:

@@ -129,7 +129,7 @@ type evidenceRound struct {
 }
 
 // awaitEvidence returns the result of a round that began after the call.
-func (s *session) awaitEvidence(ctx context.Context) (*evidence, error) {
+func (s *termState) awaitEvidence(ctx context.Context) (*evidence, error) {
 	collector, runtime := &s.evidence, s.config.Runtime
 	collector.mutex.Lock()
 	isFirst := collector.next == nil
@@ -156,7 +156,7 @@ func (s *session) awaitEvidence(ctx context.Context) (*evidence, error) {
 	return round.found, nil
 }
 
-func (s *session) collectEvidence(nodes []keyspace.NodeID) *evidence {
+func (s *termState) collectEvidence(nodes []keyspace.NodeID) *evidence {
 	runtime := s.config.Runtime
 	ctx, cancel := runtime.WithTimeout(context.Background(), store.ReplicationTimeout)
 	defer cancel()

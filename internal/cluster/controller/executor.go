@@ -20,7 +20,7 @@ const (
 )
 
 // runPlacement plans and executes actions until ctx is done.
-func (s *session) runPlacement(ctx context.Context) {
+func (s *termState) runPlacement(ctx context.Context) {
 	runtime := s.config.Runtime
 	group := task.NewGroup(runtime)
 	defer group.Wait()
@@ -42,7 +42,7 @@ func (s *session) runPlacement(ctx context.Context) {
 }
 
 // executePass runs beside the later passes, so an overloaded leader can take as long as its action is pending, and delays no other shard.
-func (s *session) executePass(ctx context.Context, actions []placement.Action) {
+func (s *termState) executePass(ctx context.Context, actions []placement.Action) {
 	ctx, cancel := s.config.Runtime.WithTimeout(ctx, pendingTimeout)
 	defer cancel()
 	task.RunParallel(s.config.Runtime, len(actions), actionConcurrency, func(index int) {
@@ -51,7 +51,7 @@ func (s *session) executePass(ctx context.Context, actions []placement.Action) {
 }
 
 // executeAction only starts the action. The leader completes it.
-func (s *session) executeAction(ctx context.Context, planned placement.Action) (err error) {
+func (s *termState) executeAction(ctx context.Context, planned placement.Action) (err error) {
 	key, level := planned.Descriptor.Span().Start, slog.LevelInfo
 	switch planned.Operation {
 	case wire.Operation_OPERATION_SPLIT:
@@ -82,7 +82,7 @@ func (s *session) executeAction(ctx context.Context, planned placement.Action) (
 }
 
 // splitShard retries until the key starts a shard, and returns that shard's route.
-func (s *session) splitShard(ctx context.Context, request *wire.SplitShardRequest) (*wire.Route, error) {
+func (s *termState) splitShard(ctx context.Context, request *wire.SplitShardRequest) (*wire.Route, error) {
 	if request.TenantId == uint64(keyspace.CatalogTenant) || len(request.Key) > keyspace.MaxKeyBytes {
 		return nil, wire.InvalidArgumentf("a split needs a tenant ID of at least 1 and a key of at most %d bytes; got ID %d and %d bytes",
 			keyspace.MaxKeyBytes, request.TenantId, len(request.Key))
@@ -111,7 +111,7 @@ func (s *session) splitShard(ctx context.Context, request *wire.SplitShardReques
 }
 
 // awaitServing waits up to nodeTimeout for the first report of a new shard, so that a later status does not count it as unavailable.
-func (s *session) awaitServing(ctx context.Context, id keyspace.ShardID) {
+func (s *termState) awaitServing(ctx context.Context, id keyspace.ShardID) {
 	runtime := s.config.Runtime
 	ctx, cancel := runtime.WithTimeout(ctx, nodeTimeout)
 	defer cancel()

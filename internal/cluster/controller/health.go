@@ -87,14 +87,14 @@ func (s *shardEntry) summarize() *wire.ShardSummary {
 	return result
 }
 
-func (s *session) summarizeNodes(now time.Time) status.Summary {
+func (s *termState) summarizeNodes(now time.Time) status.Summary {
 	current := s.cluster.summarizeNodes(now)
 	current.Warnings = append(current.Warnings, s.listStandaloneWarnings(now)...)
 	current.Traffic.UnixMs = s.config.Clock.Read().Timestamp().Time().UnixMilli()
 	return current
 }
 
-func (s *session) getStatus(ctx context.Context, includesHistory bool) (*wire.ClusterStatus, error) {
+func (s *termState) getStatus(ctx context.Context, includesHistory bool) (*wire.ClusterStatus, error) {
 	found, err := s.awaitEvidence(ctx)
 	if err != nil {
 		return nil, err
@@ -112,14 +112,14 @@ func (s *session) getStatus(ctx context.Context, includesHistory bool) (*wire.Cl
 }
 
 // checkLeadership fails if another controller has taken over, as after a pause of this process. This one then has only old reports.
-func (s *session) checkLeadership(ctx context.Context) error {
+func (s *termState) checkLeadership(ctx context.Context) error {
 	if s.config.Store.HasLease(ctx, keyspace.CatalogShard, s.term) {
 		return nil
 	}
 	return s.catalog.CheckEpoch(ctx)
 }
 
-func (s *session) sampleHealth(context.Context) error {
+func (s *termState) sampleHealth(context.Context) error {
 	now := s.config.Runtime.Now()
 	if s.cluster.isAwaitingReports(now) {
 		return nil
@@ -132,13 +132,13 @@ func (s *session) sampleHealth(context.Context) error {
 }
 
 // readSettings reads the catalog's settings, and makes them those of the next report responses.
-func (s *session) readSettings(ctx context.Context) (*wire.Settings, error) {
+func (s *termState) readSettings(ctx context.Context) (*wire.Settings, error) {
 	settings, err := s.catalog.ReadSettings(ctx)
 	return s.limits.observeSettings(settings), err
 }
 
 // refreshRecords learns the oldest snapshot, and any change of the settings whose request timed out.
-func (s *session) refreshRecords(ctx context.Context) error {
+func (s *termState) refreshRecords(ctx context.Context) error {
 	if _, err := s.readSettings(ctx); err != nil {
 		return err
 	}

@@ -10,7 +10,7 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-func (s *session) setNodeMode(ctx context.Context, origin catalog.Origin, request *wire.SetNodeModeRequest) (*wire.NodeProgress, error) {
+func (s *termState) setNodeMode(ctx context.Context, origin catalog.Origin, request *wire.SetNodeModeRequest) (*wire.NodeProgress, error) {
 	id := keyspace.NodeID(request.NodeId)
 	if request.Mode != nil {
 		if _, isKnown := wire.NodeMode_name[int32(*request.Mode)]; !isKnown {

@@ -7,7 +7,7 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-func (s *session) prepareRebuild(ctx context.Context, request *wire.PrepareRebuildRequest) error {
+func (s *termState) prepareRebuild(ctx context.Context, request *wire.PrepareRebuildRequest) error {
 	if err := s.cluster.checkRebuild(request); err != nil {
 		return err
 	}

@@ -78,7 +78,7 @@ func (r *relay) forwardReport(ctx context.Context, config *Config, report *wire.
 }
 
 // applyReportBatch is the leader's side.
-func (s *session) applyReportBatch(ctx context.Context, batch *wire.ReportBatch) *wire.ReportBatchResponse {
+func (s *termState) applyReportBatch(ctx context.Context, batch *wire.ReportBatch) *wire.ReportBatchResponse {
 	combined, isListed := &wire.ReportBatchResponse{}, map[*wire.Route]bool{}
 	for _, report := range batch.GetReports() {
 		response, err := s.applyReport(ctx, report)

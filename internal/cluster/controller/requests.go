@@ -15,7 +15,7 @@ import (
 const statusPollInterval = 20 * time.Millisecond
 
 // handleRequest executes request. The response is meaningless if there is an error.
-func (s *session) handleRequest(ctx context.Context, request *wire.ControlRequest) (*wire.ControlResponse, error) {
+func (s *termState) handleRequest(ctx context.Context, request *wire.ControlRequest) (*wire.ControlResponse, error) {
 	after := hlc.Timestamp(request.After)
 	switch operation := request.Operation.(type) {
 	case *wire.ControlRequest_ResolveTenant:
@@ -82,7 +82,7 @@ func decodeOrigin(request *wire.ControlRequest) catalog.Origin {
 }
 
 // handleChange executes the operations that are deduplicated by request ID.
-func (s *session) handleChange(ctx context.Context, request *wire.ControlRequest) (*wire.ControlResponse, error) {
+func (s *termState) handleChange(ctx context.Context, request *wire.ControlRequest) (*wire.ControlResponse, error) {
 	origin := decodeOrigin(request)
 	if len(request.RequestId) != len(origin.Request) {
 		return nil, wire.InvalidArgumentf("request_id has %d bytes; it must have %d", len(request.RequestId), len(origin.Request))
@@ -119,7 +119,7 @@ func (s *session) handleChange(ctx context.Context, request *wire.ControlRequest
 	}
 }
 
-func (s *session) getSafePoint(ctx context.Context, tenant keyspace.TenantID, after hlc.Timestamp) (*wire.ControlResponse, error) {
+func (s *termState) getSafePoint(ctx context.Context, tenant keyspace.TenantID, after hlc.Timestamp) (*wire.ControlResponse, error) {
 	safePoint, readAt, err := s.catalog.ReadSafePoint(ctx, after)
 	response := &wire.ControlResponse{SafePoint: safePoint.GetTimestamp(), Timestamp: uint64(readAt)}
 	if tenant != 0 {
@@ -129,7 +129,7 @@ func (s *session) getSafePoint(ctx context.Context, tenant keyspace.TenantID, af
 }
 
 // awaitFirstReports gives the nodes time to find a new controller.
-func (s *session) awaitFirstReports(ctx context.Context) {
+func (s *termState) awaitFirstReports(ctx context.Context) {
 	runtime := s.config.Runtime
 	for s.cluster.isAwaitingReports(runtime.Now()) {
 		if runtime.Sleep(ctx, statusPollInterval) != nil {
@@ -138,7 +138,7 @@ func (s *session) awaitFirstReports(ctx context.Context) {
 	}
 }
 
-func (s *session) joinNode(ctx context.Context, node *wire.Node) (*wire.ControlResponse, error) {
+func (s *termState) joinNode(ctx context.Context, node *wire.Node) (*wire.ControlResponse, error) {
 	if err := catalog.ValidateNode(node); err != nil {
 		return nil, err
 	}
@@ -154,7 +154,7 @@ func (s *session) joinNode(ctx context.Context, node *wire.Node) (*wire.ControlR
 	return &wire.ControlResponse{NodeId: stored.Node.Id, Directory: directory, ClusterVersion: s.encodeClusterVersion()}, nil
 }
 
-func (s *session) registerNode(ctx context.Context, node *wire.Node) (*wire.NodeRecord, error) {
+func (s *termState) registerNode(ctx context.Context, node *wire.Node) (*wire.NodeRecord, error) {
 	if err := s.cluster.claimAddress(node, s.config.Runtime.Now()); err != nil {
 		return nil, err
 	}
@@ -172,7 +172,7 @@ func (s *session) registerNode(ctx context.Context, node *wire.Node) (*wire.Node
 	return stored, nil
 }
 
-func (s *session) applyReport(ctx context.Context, report *wire.NodeReport) (*wire.ReportResponse, error) {
+func (s *termState) applyReport(ctx context.Context, report *wire.NodeReport) (*wire.ReportResponse, error) {
 	if report.Node.GetId() == 0 {
 		return nil, wire.InvalidArgumentf("the report has no node ID")
 	}

@@ -22,7 +22,7 @@ type addition struct {
 }
 
 // retireEmptyNodes retires the displaced and the decommissioned nodes permanently, once they hold no replica.
-func (s *session) retireEmptyNodes(ctx context.Context) error {
+func (s *termState) retireEmptyNodes(ctx context.Context) error {
 	for _, id := range s.placer.listEmptyLeavingNodes(s.config.Runtime.Now()) {
 		stored, err := s.catalog.RetireEmptyNode(ctx, id)
 		if err != nil {

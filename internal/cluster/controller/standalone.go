@@ -24,7 +24,7 @@ type joinRefusal struct {
 }
 
 // checkGrowth refuses a new node while a shard's sole voter is standalone, or a member beside it is down.
-func (s *session) checkGrowth(ctx context.Context, joining *wire.Node) error {
+func (s *termState) checkGrowth(ctx context.Context, joining *wire.Node) error {
 	if len(s.cluster.listUnreplicatedMembers(joining)) == 0 {
 		return nil
 	}
@@ -44,7 +44,7 @@ func (s *session) checkGrowth(ctx context.Context, joining *wire.Node) error {
 }
 
 // refuseJoin takes a remedy with format verbs for the member's ID and address.
-func (s *session) refuseJoin(remedy string, member *wire.Node) error {
+func (s *termState) refuseJoin(remedy string, member *wire.Node) error {
 	message := "a new node cannot join until you " + fmt.Sprintf(remedy, member.Id, member.Address)
 	s.joinRefusal.Store(&joinRefusal{message: message, expiresAt: s.config.Runtime.Now().Add(joinRefusalLifetime)})
 	return wire.Errorf(wire.Code_CODE_CONDITION_FAILED, "%s", message)
@@ -95,7 +95,7 @@ func (c *cluster) listUnreplicatedMembers(joining *wire.Node) (members []nodeEnt
 	return members
 }
 
-func (s *session) listStandaloneWarnings(now time.Time) (warnings []string) {
+func (s *termState) listStandaloneWarnings(now time.Time) (warnings []string) {
 	if refusal := s.joinRefusal.Load(); refusal != nil && now.Before(refusal.expiresAt) {
 		warnings = append(warnings, refusal.message)
 	}

@@ -41,7 +41,7 @@ func (c *tenantNameCache) setName(tenant uint64, name string) {
 }
 
 // findTenantName returns "" if the tenant does not exist at timestamp at, or the catalog does not answer. at is 0 for a current read.
-func (s *session) findTenantName(ctx context.Context, tenant uint64, at hlc.Timestamp) string {
+func (s *termState) findTenantName(ctx context.Context, tenant uint64, at hlc.Timestamp) string {
 	name := s.tenantNames.getName(tenant)
 	if name == "" {
 		name, _ = s.catalog.ReadTenantName(ctx, keyspace.TenantID(tenant), at)
@@ -51,7 +51,7 @@ func (s *session) findTenantName(ctx context.Context, tenant uint64, at hlc.Time
 }
 
 // describeTenants adds the rankings, and the details of a snapshot that holds the watermark.
-func (s *session) describeTenants(ctx context.Context, health *wire.ClusterHealth, snapshot *wire.Snapshot) {
+func (s *termState) describeTenants(ctx context.Context, health *wire.ClusterHealth, snapshot *wire.Snapshot) {
 	ctx, cancel := s.config.Runtime.WithTimeout(ctx, tenantNameTimeout)
 	defer cancel()
 	if snapshot != nil {

@@ -27,7 +27,7 @@ func (s *tokenLogSample) getRecentCount(now time.Time) *uint64 {
 	return &s.entryCount
 }
 
-func (s *session) sampleTokenLog(ctx context.Context) (err error) {
+func (s *termState) sampleTokenLog(ctx context.Context) (err error) {
 	if s.config.Router.CountNodes() < reporting.LargeClusterSize {
 		return nil
 	}

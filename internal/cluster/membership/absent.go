@@ -16,13 +16,13 @@ import (
 // catalog, and by the reports to the controller. A node that waits for a peer keeps exchanging, and so learns it.
 
 // IsLost reports whether this node has durably recorded that node is permanently lost. It takes no lock, and does not allocate.
-func (m *Member) IsLost(node keyspace.NodeID) bool {
+func (m *Manager) IsLost(node keyspace.NodeID) bool {
 	return containsID(m.config.Storage.GetAbsentNodes().GetLostNodeIds(), uint64(node))
 }
 
 // ListActiveNodes returns the address book in ID order, without the nodes that are lost, displaced at their address,
 // or dead and without replicas. It includes this node once it has an ID. The caller must not modify the elements.
-func (m *Member) ListActiveNodes() []*wire.Node {
+func (m *Manager) ListActiveNodes() []*wire.Node {
 	self, absent := m.config.Storage.Identity().NodeId, m.config.Storage.GetAbsentNodes()
 	return slices.DeleteFunc(m.config.Router.ListNodes(), func(node *wire.Node) bool {
 		return node.Id != self &&
@@ -30,13 +30,13 @@ func (m *Member) ListActiveNodes() []*wire.Node {
 	})
 }
 
-func (m *Member) listActivePeers() []*wire.Node {
+func (m *Manager) listActivePeers() []*wire.Node {
 	self := m.config.Storage.Identity().NodeId
 	return slices.DeleteFunc(m.ListActiveNodes(), func(node *wire.Node) bool { return node.Id == self })
 }
 
 // AddLostNodes makes Run store ids as lost and pass them on. It does not block.
-func (m *Member) AddLostNodes(ids []uint64) {
+func (m *Manager) AddLostNodes(ids []uint64) {
 	m.mutex.Lock()
 	hasNewID := slices.ContainsFunc(ids, func(id uint64) bool { return !containsID(m.lostIDs, id) })
 	if hasNewID {
@@ -49,7 +49,7 @@ func (m *Member) AddLostNodes(ids []uint64) {
 }
 
 // LearnAbsentNodes takes the controller's record, and keeps references into it. It does not block.
-func (m *Member) LearnAbsentNodes(absent *wire.AbsentNodes) {
+func (m *Manager) LearnAbsentNodes(absent *wire.AbsentNodes) {
 	m.AddLostNodes(absent.LostNodeIds)
 	m.mutex.Lock()
 	// The controller's list holds even if its epoch is lower, as after a rollback of all disks.
@@ -61,7 +61,7 @@ func (m *Member) LearnAbsentNodes(absent *wire.AbsentNodes) {
 
 // mergeInactiveNodes takes the inactive IDs of a peer's record if that is newer. A node that still counts them
 // may be unable to verify its clock, and the catalog may need that node before a controller can tell it.
-func (m *Member) mergeInactiveNodes(absent *wire.AbsentNodes) {
+func (m *Manager) mergeInactiveNodes(absent *wire.AbsentNodes) {
 	m.mutex.Lock()
 	isNewer := compareAbsenceVersions(absent, m.inactive) > 0
 	if isNewer {
@@ -73,21 +73,21 @@ func (m *Member) mergeInactiveNodes(absent *wire.AbsentNodes) {
 	}
 }
 
-func (m *Member) getInactiveNodes() *wire.AbsentNodes {
+func (m *Manager) getInactiveNodes() *wire.AbsentNodes {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return m.inactive
 }
 
 // AnnounceAbsentNodes runs one round of exchanges. A decommissioned node calls it before it exits, because the controller may fail before it tells the others.
-func (m *Member) AnnounceAbsentNodes(ctx context.Context) { m.refreshAddresses(ctx, false) }
+func (m *Manager) AnnounceAbsentNodes(ctx context.Context) { m.refreshAddresses(ctx, false) }
 
 func compareAbsenceVersions(a, b *wire.AbsentNodes) int {
 	return cmp.Or(cmp.Compare(a.GetEpoch(), b.GetEpoch()), cmp.Compare(a.GetNodeSequence(), b.GetNodeSequence()))
 }
 
 // saveAbsentNodes stores each change of the two sets, until ctx is done or the disk fails.
-func (m *Member) saveAbsentNodes(ctx context.Context) error {
+func (m *Manager) saveAbsentNodes(ctx context.Context) error {
 	for storage := m.config.Storage; ; {
 		m.mutex.Lock()
 		current := &wire.AbsentNodes{

@@ -32,7 +32,7 @@ type decision struct {
 }
 
 // Discover returns once the identity has a cluster ID. An error other than ctx's is a disk error.
-func (m *Member) Discover(ctx context.Context) error {
+func (m *Manager) Discover(ctx context.Context) error {
 	if m.config.Storage.Identity().ClusterId == "" {
 		m.config.Logger.Info("not initialized: waiting for 'driftproof init' or for an initialized seed", "seeds", m.config.Seeds)
 		found, err := m.awaitDecision(ctx)
@@ -50,7 +50,7 @@ func (m *Member) Discover(ctx context.Context) error {
 	return nil
 }
 
-func (m *Member) awaitDecision(ctx context.Context) (*decision, error) {
+func (m *Manager) awaitDecision(ctx context.Context) (*decision, error) {
 	for interval := minPollInterval; ; interval = min(2*interval, maxDiscoverInterval) {
 		m.mutex.Lock()
 		found, contacts, initiators := m.decision, slices.Clone(m.contacts), slices.Clone(m.initiators)
@@ -75,7 +75,7 @@ func (m *Member) awaitDecision(ctx context.Context) (*decision, error) {
 }
 
 // evaluateAnswer decides on the sender's cluster if the answer shows whether this node is in its plan.
-func (m *Member) evaluateAnswer(announcement *wire.Announcement) {
+func (m *Manager) evaluateAnswer(announcement *wire.Announcement) {
 	token := m.config.Storage.Identity().DiskToken
 	found := &decision{clusterID: announcement.ClusterId, nodes: announcement.Nodes}
 	switch {
@@ -94,14 +94,14 @@ func (m *Member) evaluateAnswer(announcement *wire.Announcement) {
 	}
 }
 
-func (m *Member) addContacts(addresses ...string) {
+func (m *Manager) addContacts(addresses ...string) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.contacts.add(addresses...)
 }
 
 // decide sets the decision unless there is one, and reports whether it did.
-func (m *Member) decide(found *decision) bool {
+func (m *Manager) decide(found *decision) bool {
 	m.mutex.Lock()
 	isFirst := m.decision == nil
 	if isFirst {
@@ -112,7 +112,7 @@ func (m *Member) decide(found *decision) bool {
 	return isFirst
 }
 
-func (m *Member) saveDecision(found *decision) error {
+func (m *Manager) saveDecision(found *decision) error {
 	nodeID := findByToken(found.plan.GetNodes(), m.config.Storage.Identity().DiskToken).GetId()
 	if err := m.config.Storage.SaveMembership(found.clusterID, nodeID, found.plan); err != nil {
 		return err
@@ -123,7 +123,7 @@ func (m *Member) saveDecision(found *decision) error {
 }
 
 // recordCaller handles an announcement while this node is uninitialized. It returns the addresses to answer with.
-func (m *Member) recordCaller(request *wire.Announcement) (contacts, initiators []string) {
+func (m *Manager) recordCaller(request *wire.Announcement) (contacts, initiators []string) {
 	address := request.Sender.Address
 	m.mutex.Lock()
 	// A cluster that once had a node at this address keeps calling it. That finds a wiped node that has
@@ -150,7 +150,7 @@ func (m *Member) recordCaller(request *wire.Announcement) (contacts, initiators 
 
 // Join returns once the identity has a node ID, which it asks the controller for. Discover must have
 // returned. An error other than ctx's is permanent.
-func (m *Member) Join(ctx context.Context) error {
+func (m *Manager) Join(ctx context.Context) error {
 	storage, timeout := m.config.Storage, joinTimeout
 	for interval := minPollInterval; storage.Identity().NodeId == 0; interval = min(2*interval, maxPollInterval) {
 		response, err := m.requestJoin(ctx, timeout)
@@ -187,7 +187,7 @@ func (m *Member) Join(ctx context.Context) error {
 	return nil
 }
 
-func (m *Member) recordJoinResult(err error) {
+func (m *Manager) recordJoinResult(err error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.joinRefusal = nil
@@ -197,13 +197,13 @@ func (m *Member) recordJoinResult(err error) {
 }
 
 // GetJoinRefusal returns the controller's refusal while Join waits for an operator, and otherwise nil.
-func (m *Member) GetJoinRefusal() error {
+func (m *Manager) GetJoinRefusal() error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return m.joinRefusal
 }
 
-func (m *Member) requestJoin(ctx context.Context, timeout time.Duration) (*wire.ControlResponse, error) {
+func (m *Manager) requestJoin(ctx context.Context, timeout time.Duration) (*wire.ControlResponse, error) {
 	ctx, cancel := m.config.Runtime.WithTimeout(ctx, timeout)
 	defer cancel()
 	response, err := m.config.Router.Control(ctx, &wire.ControlRequest{

@@ -25,7 +25,7 @@ type answer struct {
 }
 
 // HandleExchange answers another node's announcement. It does not block.
-func (m *Member) HandleExchange(request *wire.Announcement) (*wire.Announcement, error) {
+func (m *Manager) HandleExchange(request *wire.Announcement) (*wire.Announcement, error) {
 	if err := m.validateAnnouncement(request); err != nil {
 		return nil, wire.InvalidArgumentf("%v", err)
 	}
@@ -46,7 +46,7 @@ func (m *Member) HandleExchange(request *wire.Announcement) (*wire.Announcement,
 	return response, nil
 }
 
-func (m *Member) makeAnnouncement() *wire.Announcement {
+func (m *Manager) makeAnnouncement() *wire.Announcement {
 	// The flag is read before the identity and includes a decision that is not durable yet, so an
 	// initializing node never appears idle and uninitialized.
 	m.mutex.Lock()
@@ -70,7 +70,7 @@ func (m *Member) makeAnnouncement() *wire.Announcement {
 }
 
 // mergeAnnouncement learns the address book of a node of clusterID, if it admits that node, and reports whether it does.
-func (m *Member) mergeAnnouncement(clusterID string, announcement *wire.Announcement) (isAdmitted bool) {
+func (m *Manager) mergeAnnouncement(clusterID string, announcement *wire.Announcement) (isAdmitted bool) {
 	if announcement.ClusterId != clusterID {
 		m.warn("refusing a node of another cluster: check --join, or empty the data directory of the misplaced node",
 			"address", announcement.Sender.Address, "peer_cluster_id", announcement.ClusterId, "cluster_id", clusterID)
@@ -85,7 +85,7 @@ func (m *Member) mergeAnnouncement(clusterID string, announcement *wire.Announce
 }
 
 // exchangeWith exchanges with each address in parallel, and returns the answers in the same order.
-func (m *Member) exchangeWith(ctx context.Context, addresses []string) []answer {
+func (m *Manager) exchangeWith(ctx context.Context, addresses []string) []answer {
 	request := m.makeAnnouncement()
 	answers := make([]answer, len(addresses))
 	task.RunParallel(m.config.Runtime, len(addresses), maxConcurrentExchanges, func(index int) {
@@ -94,7 +94,7 @@ func (m *Member) exchangeWith(ctx context.Context, addresses []string) []answer 
 	return answers
 }
 
-func (m *Member) exchangeOnce(ctx context.Context, address string, request *wire.Announcement) answer {
+func (m *Manager) exchangeOnce(ctx context.Context, address string, request *wire.Announcement) answer {
 	ctx, cancel := m.config.Runtime.WithTimeout(ctx, exchangeTimeout)
 	defer cancel()
 	response, err := m.config.Exchanger.Exchange(ctx, address, request)
@@ -116,7 +116,7 @@ func (m *Member) exchangeOnce(ctx context.Context, address string, request *wire
 
 // selectTargets returns the addresses of one round: the seeds, the priority addresses and a sample of known.
 // isConnected says that a member answered in the previous round.
-func (m *Member) selectTargets(known addressSet, isConnected bool) []string {
+func (m *Manager) selectTargets(known addressSet, isConnected bool) []string {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	var targets addressSet
@@ -130,7 +130,7 @@ func (m *Member) selectTargets(known addressSet, isConnected bool) []string {
 	return slices.DeleteFunc(targets, m.ownAddresses.contains)
 }
 
-func (m *Member) validateAnnouncement(announcement *wire.Announcement) error {
+func (m *Manager) validateAnnouncement(announcement *wire.Announcement) error {
 	for _, node := range slices.Concat([]*wire.Node{announcement.GetSender()}, announcement.GetNodes()) {
 		if node.GetAddress() == "" || node.GetDiskToken() == "" {
 			return errors.New("a node in the announcement has no address or no disk_token")

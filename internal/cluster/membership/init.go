@@ -41,7 +41,7 @@ type survey struct {
 // Two concurrent calls on different nodes never put one node in two plans: each announces that it is initializing
 // before it surveys, and commits only after a survey without a competitor. The common node stores the earlier caller before
 // that commits, and names it to the later one, which must reach it. Of two competitors, the one with the higher disk token aborts.
-func (m *Member) Init(ctx context.Context, request *wire.InitRequest) (*wire.BootstrapPlan, error) {
+func (m *Manager) Init(ctx context.Context, request *wire.InitRequest) (*wire.BootstrapPlan, error) {
 	// A plan for this node alone checks the arguments before any wait.
 	if _, err := makePlan("validation", []*wire.Node{m.DescribeSelf()}, request); err != nil {
 		return nil, err
@@ -90,7 +90,7 @@ func makePlan(clusterID string, nodes []*wire.Node, request *wire.InitRequest) (
 	return plan, nil
 }
 
-func (m *Member) startInit() error {
+func (m *Manager) startInit() error {
 	if err := m.checkUninitialized(); err != nil {
 		return err
 	}
@@ -103,7 +103,7 @@ func (m *Member) startInit() error {
 	return nil
 }
 
-func (m *Member) checkUninitialized() error {
+func (m *Manager) checkUninitialized() error {
 	clusterID := m.config.Storage.Identity().ClusterId
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -127,7 +127,7 @@ func refuseConcurrentInit(address string) error {
 
 // awaitNodes surveys until nodeCount nodes and a majority of the seeds answer or, for 0, until all seeds answer and the set is stable.
 // Two majorities of one list of seeds intersect, so a partition cannot hide the cluster that an earlier call has created.
-func (m *Member) awaitNodes(ctx context.Context, nodeCount int) ([]*wire.Node, error) {
+func (m *Manager) awaitNodes(ctx context.Context, nodeCount int) ([]*wire.Node, error) {
 	runtime := m.config.Runtime
 	var seeds addressSet
 	seeds.add(m.config.Seeds...)
@@ -162,7 +162,7 @@ func (m *Member) awaitNodes(ctx context.Context, nodeCount int) ([]*wire.Node, e
 }
 
 // runSurvey exchanges with the seeds, the contacts, and transitively with theirs. It fails if any is initialized.
-func (m *Member) runSurvey(ctx context.Context) (survey, error) {
+func (m *Manager) runSurvey(ctx context.Context) (survey, error) {
 	self := m.DescribeSelf()
 	result := survey{nodes: []*wire.Node{self}}
 	visited := addressSet{self.Address}

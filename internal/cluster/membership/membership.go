@@ -33,7 +33,7 @@ const (
 	warningInterval = 10 * time.Second
 )
 
-// Exchanger delivers an announcement to the Member at address and returns the result of its HandleExchange.
+// Exchanger delivers an announcement to the Manager at address and returns the result of its HandleExchange.
 type Exchanger interface {
 	Exchange(ctx context.Context, address string, request *wire.Announcement) (*wire.Announcement, error)
 }
@@ -62,7 +62,7 @@ type Router interface {
 	Control(context.Context, *wire.ControlRequest) (*wire.ControlResponse, error)
 }
 
-// Config holds a Member's settings and dependencies.
+// Config holds a Manager's settings and dependencies.
 type Config struct {
 	// Address and HTTPAddress are advertised to other nodes.
 	Address, HTTPAddress, Zone string
@@ -79,9 +79,9 @@ type Config struct {
 	MakePeerRecord func() *wire.PeerRecord
 }
 
-// Member is one node's side of the protocol. One task calls Discover and then Join; the other methods
+// Manager is one node's side of the protocol. One task calls Discover and then Join; the other methods
 // are safe for concurrent use.
-type Member struct {
+type Manager struct {
 	config Config
 	// pollRequested interrupts the pause of Discover, and later that of Run.
 	pollRequested notifier
@@ -131,9 +131,9 @@ type Member struct {
 	hasSavedThirdNode atomic.Bool
 }
 
-// New returns a Member, and loads the saved address book into the router.
-func New(config Config) *Member {
-	m := &Member{
+// New returns a Manager, and loads the saved address book into the router.
+func New(config Config) *Manager {
+	m := &Manager{
 		config:         config,
 		pollRequested:  notifier{runtime: config.Runtime},
 		absenceChanged: notifier{runtime: config.Runtime},
@@ -159,9 +159,9 @@ func New(config Config) *Member {
 }
 
 // DescribeSelf returns this node's current record.
-func (m *Member) DescribeSelf() *wire.Node { return m.describeIdentity(m.config.Storage.Identity()) }
+func (m *Manager) DescribeSelf() *wire.Node { return m.describeIdentity(m.config.Storage.Identity()) }
 
-func (m *Member) describeIdentity(identity *wire.Identity) *wire.Node {
+func (m *Manager) describeIdentity(identity *wire.Identity) *wire.Node {
 	return &wire.Node{
 		Id:          identity.NodeId,
 		Address:     m.config.Address,
@@ -174,7 +174,7 @@ func (m *Member) describeIdentity(identity *wire.Identity) *wire.Node {
 }
 
 // learnIdentity gives the router nodes and everything that the durable identity holds.
-func (m *Member) learnIdentity(nodes []*wire.Node) {
+func (m *Manager) learnIdentity(nodes []*wire.Node) {
 	identity := m.config.Storage.Identity()
 	directory := &wire.Directory{ClusterId: identity.ClusterId, Nodes: nodes}
 	// A founder that the saved address book lacks has been retired.
@@ -189,7 +189,7 @@ func (m *Member) learnIdentity(nodes []*wire.Node) {
 }
 
 // warn logs message, at most once in warningInterval.
-func (m *Member) warn(message string, attributes ...any) {
+func (m *Manager) warn(message string, attributes ...any) {
 	now := m.config.Runtime.Now()
 	m.mutex.Lock()
 	last, hasWarned := m.warnedAt[message]

@@ -36,7 +36,7 @@ type move struct {
 }
 
 // CheckAddress returns a *wire.Error, and starts a verification, if the address book has another address for id. It does not block.
-func (m *Member) CheckAddress(id keyspace.NodeID, address string) error {
+func (m *Manager) CheckAddress(id keyspace.NodeID, address string) error {
 	known, isKnown := m.config.Router.FindAddress(id)
 	if !isKnown || known == address {
 		return nil
@@ -45,7 +45,7 @@ func (m *Member) CheckAddress(id keyspace.NodeID, address string) error {
 	return wire.Errorf(wire.Code_CODE_UNAVAILABLE, "node %d is at %s, and its move to %.256s is not verified", id, known, address)
 }
 
-func (m *Member) queueMove(claimed move) {
+func (m *Manager) queueMove(claimed move) {
 	if uint64(claimed.id) == m.config.Storage.Identity().NodeId || len(claimed.address) > maxFieldBytes {
 		return
 	}
@@ -61,7 +61,7 @@ func (m *Member) queueMove(claimed move) {
 }
 
 // verifyMoves runs until ctx is done or a peer has refused this run as a copy.
-func (m *Member) verifyMoves(ctx context.Context) error {
+func (m *Manager) verifyMoves(ctx context.Context) error {
 	runtime, failedAt := m.config.Runtime, map[move]time.Time{}
 	for timeout := time.Hour; ; {
 		if err := m.moveQueued.wait(ctx, timeout); err != nil {
@@ -99,7 +99,7 @@ func (m *Member) verifyMoves(ctx context.Context) error {
 }
 
 // verifyMove puts claimed into the address book if it is genuine. It returns nil also if it cannot judge yet.
-func (m *Member) verifyMove(ctx context.Context, claimed move) error {
+func (m *Manager) verifyMove(ctx context.Context, claimed move) error {
 	oldAddress, isKnown := m.config.Router.FindAddress(claimed.id)
 	if !isKnown || oldAddress == claimed.address {
 		return nil
@@ -138,14 +138,14 @@ func (m *Member) verifyMove(ctx context.Context, claimed move) error {
 }
 
 // isNamedBySeed reports whether the operator vouches for claimed: a --join address, in any spelling, reaches that process.
-func (m *Member) isNamedBySeed(ctx context.Context, claimed move) bool {
+func (m *Manager) isNamedBySeed(ctx context.Context, claimed move) bool {
 	return slices.ContainsFunc(m.exchangeWith(ctx, m.config.Seeds), func(seed answer) bool {
 		return seed.announcement.GetSender().GetAddress() == claimed.address
 	})
 }
 
 // listWitnessPeers returns other nodes that have exchanged frames with the sender of moved, or nothing if this node has a witness of it.
-func (m *Member) listWitnessPeers(moved *wire.Announcement) (peers []move) {
+func (m *Manager) listWitnessPeers(moved *wire.Announcement) (peers []move) {
 	if m.config.MakePeerRecord().FindWitness(moved.Sender.Id) != nil {
 		return nil
 	}
@@ -158,7 +158,7 @@ func (m *Member) listWitnessPeers(moved *wire.Announcement) (peers []move) {
 }
 
 // findRun returns the announcement of the process that advertises expected's ID and address, unless it is silent or outdated.
-func (m *Member) findRun(ctx context.Context, expected move) *wire.Announcement {
+func (m *Manager) findRun(ctx context.Context, expected move) *wire.Announcement {
 	request := m.makeAnnouncement()
 	response := m.exchangeOnce(ctx, expected.address, request).announcement
 	if response.GetClusterId() != request.ClusterId || (move{keyspace.NodeID(response.Sender.Id), response.Sender.Address}) != expected ||
@@ -174,7 +174,7 @@ func isOutdated(nodeID uint64, record, witnessRecord *wire.PeerRecord) bool {
 }
 
 // admitAnnouncement reports whether the sender is the run that this node knows under its ID, and knows this one likewise.
-func (m *Member) admitAnnouncement(announcement *wire.Announcement) bool {
+func (m *Manager) admitAnnouncement(announcement *wire.Announcement) bool {
 	sender, self, ownRecord := announcement.Sender, m.config.Storage.Identity().NodeId, m.config.MakePeerRecord()
 	if isOutdated(sender.Id, announcement.PeerRecord, ownRecord) {
 		// Its witnesses may be of other copies, so they are no evidence against this run.
@@ -194,7 +194,7 @@ func (m *Member) admitAnnouncement(announcement *wire.Announcement) bool {
 }
 
 // findOtherAddress returns the address that announcement lists for nodeID, or "" if that is this process's or there is none.
-func (m *Member) findOtherAddress(announcement *wire.Announcement, nodeID uint64) string {
+func (m *Manager) findOtherAddress(announcement *wire.Announcement, nodeID uint64) string {
 	for _, node := range announcement.GetNodes() {
 		if node.Id == nodeID && node.Address != m.config.Address {
 			return node.Address
@@ -205,7 +205,7 @@ func (m *Member) findOtherAddress(announcement *wire.Announcement, nodeID uint64
 
 // CheckOwnAddress asks the known nodes, and returns an error if one lists nodeID at another address than this process's, or another
 // process answers under nodeID. The node may be running, so this process must neither replace it nor declare it lost.
-func (m *Member) CheckOwnAddress(ctx context.Context, nodeID uint64) error {
+func (m *Manager) CheckOwnAddress(ctx context.Context, nodeID uint64) error {
 	identity, addresses := m.config.Storage.Identity(), collectAddresses(m.ListActiveNodes())
 	addresses.add(append(slices.Clip(m.config.Seeds), m.config.Address)...)
 	for _, answer := range m.exchangeWith(ctx, addresses) {

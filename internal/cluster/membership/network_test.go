@@ -45,7 +45,7 @@ type testNetwork struct {
 }
 
 type testNode struct {
-	*membership.Member
+	*membership.Manager
 	*router.Router
 	network   *testNetwork
 	address   string
@@ -154,7 +154,7 @@ func (n *testNetwork) start(disk *vfs.MemFS, address string, seeds ...string) *t
 	directory, err := datadir.Open(disk, "/data", task.System{}, 0)
 	require.NoError(n.t, err)
 	node := &testNode{network: n, address: address, disk: disk, directory: directory, Router: router.New(router.Config{Runtime: task.System{}})}
-	node.Member = membership.New(membership.Config{
+	node.Manager = membership.New(membership.Config{
 		Address: address, Zone: address, Seeds: seeds,
 		Storage: directory, Router: node, Exchanger: n, Runtime: task.System{},
 		MakePeerRecord: node.makePeerRecord,

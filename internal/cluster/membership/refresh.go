@@ -24,7 +24,7 @@ const (
 
 // ResolveAddress returns a node's address for the transport, which asks again for each attempt to
 // connect. An unknown node, or one that is looked up repeatedly, starts a round of exchanges.
-func (m *Member) ResolveAddress(node keyspace.NodeID) (string, bool) {
+func (m *Manager) ResolveAddress(node keyspace.NodeID) (string, bool) {
 	address, isKnown := m.config.Router.FindAddress(node)
 	m.mutex.Lock()
 	m.lookupCounts[node]++
@@ -41,7 +41,7 @@ func (m *Member) ResolveAddress(node keyspace.NodeID) (string, bool) {
 }
 
 // RequestRefresh makes Run start a round of exchanges. It does not block.
-func (m *Member) RequestRefresh() {
+func (m *Manager) RequestRefresh() {
 	m.mutex.Lock()
 	m.isRefreshDue = true
 	m.mutex.Unlock()
@@ -49,7 +49,7 @@ func (m *Member) RequestRefresh() {
 }
 
 // Run keeps the address book and the absent nodes current and saved, until ctx is done or the disk fails. Discover must have returned.
-func (m *Member) Run(ctx context.Context) error {
+func (m *Manager) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var firstError atomic.Pointer[error]
@@ -61,7 +61,7 @@ func (m *Member) Run(ctx context.Context) error {
 	return *firstError.Load()
 }
 
-func (m *Member) maintainAddresses(ctx context.Context) error {
+func (m *Manager) maintainAddresses(ctx context.Context) error {
 	runtime := m.config.Runtime
 	// A node that creates a cluster calls every other founder, which makes it pull the plan at once.
 	m.mutex.Lock()
@@ -102,7 +102,7 @@ func (m *Member) maintainAddresses(ctx context.Context) error {
 }
 
 // refreshAddresses runs one round. It reports false if there are other nodes to ask and no member answered.
-func (m *Member) refreshAddresses(ctx context.Context, isConnected bool) bool {
+func (m *Manager) refreshAddresses(ctx context.Context, isConnected bool) bool {
 	identity := m.config.Storage.Identity()
 	answers := m.exchangeWith(ctx, m.selectTargets(collectAddresses(m.config.Router.ListNodes()), isConnected))
 	hasAnswer := len(answers) == 0
@@ -115,13 +115,13 @@ func (m *Member) refreshAddresses(ctx context.Context, isConnected bool) bool {
 	return hasAnswer
 }
 
-func (m *Member) hasUnsavedAddresses() bool {
+func (m *Manager) hasUnsavedAddresses() bool {
 	return !slices.EqualFunc(m.config.Router.ListNodes(), m.savedNodes, func(current, saved *wire.Node) bool {
 		return current.Id == saved.Id && current.StartCount == saved.StartCount
 	})
 }
 
-func (m *Member) saveAddresses() error {
+func (m *Manager) saveAddresses() error {
 	if !m.hasUnsavedAddresses() {
 		return nil
 	}

@@ -17,7 +17,7 @@ import (
 const maxOriginalProbes = 5
 
 // recordOwnMove must precede the first save of the address book, which has this node's address in its last run.
-func (m *Member) recordOwnMove() error {
+func (m *Manager) recordOwnMove() error {
 	saved := findByToken(m.savedNodes, m.config.Storage.Identity().DiskToken)
 	if saved == nil || saved.Address == m.config.Address {
 		return nil
@@ -26,7 +26,7 @@ func (m *Member) recordOwnMove() error {
 }
 
 // checkRefusal returns the error that ends this run as a copy, unless the sender of refusal has only missed its move.
-func (m *Member) checkRefusal(ctx context.Context, refusal *wire.Announcement) error {
+func (m *Manager) checkRefusal(ctx context.Context, refusal *wire.Announcement) error {
 	identity := m.config.Storage.Identity()
 	listed := m.findOtherAddress(refusal, identity.NodeId)
 	if listed == "" {
@@ -45,7 +45,7 @@ func (m *Member) checkRefusal(ctx context.Context, refusal *wire.Announcement) e
 
 // isMoveAccepted reports whether a node admits this run at its address, and is itself admitted by the sender of refusal.
 // The nodes of a clone may admit each other, but the original cluster admits none of them.
-func (m *Member) isMoveAccepted(ctx context.Context, refusal *wire.Announcement) bool {
+func (m *Manager) isMoveAccepted(ctx context.Context, refusal *wire.Announcement) bool {
 	self, ownRecord := m.DescribeSelf(), m.config.MakePeerRecord()
 	isListedIn := func(announcement *wire.Announcement, node *wire.Node) bool {
 		return slices.ContainsFunc(announcement.GetNodes(), func(listed *wire.Node) bool { return listed.Id == node.Id && listed.Address == node.Address })
@@ -68,7 +68,7 @@ func (m *Member) isMoveAccepted(ctx context.Context, refusal *wire.Announcement)
 }
 
 // awaitOriginalExit reports whether no process answers under this node's ID at address, within maxOriginalProbes attempts.
-func (m *Member) awaitOriginalExit(ctx context.Context, address string) bool {
+func (m *Manager) awaitOriginalExit(ctx context.Context, address string) bool {
 	for range maxOriginalProbes {
 		request := m.makeAnnouncement()
 		response := m.exchangeOnce(ctx, address, request).announcement

@@ -19,17 +19,17 @@ const minReplicatedNodeCount = 3
 //
 // A seed that spells this node's address differently counts as another node until an exchange with it has
 // succeeded, which Run tries at once. The result may thus change from false to true, but never back.
-func (m *Member) IsStandalone() bool { return m.isStandalone.Load() }
+func (m *Manager) IsStandalone() bool { return m.isStandalone.Load() }
 
 // ProbeStandalone is IsStandalone after an exchange with every seed.
-func (m *Member) ProbeStandalone(ctx context.Context) bool {
+func (m *Manager) ProbeStandalone(ctx context.Context) bool {
 	if !m.IsStandalone() {
 		m.exchangeWith(ctx, m.config.Seeds)
 	}
 	return m.IsStandalone()
 }
 
-func (m *Member) addOwnAddress(address string) {
+func (m *Manager) addOwnAddress(address string) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.ownAddresses.add(address)
@@ -38,11 +38,11 @@ func (m *Member) addOwnAddress(address string) {
 
 // IsUnreplicated reports whether the cluster was too small for a second voter when this process started. Only then may
 // a sole voter trust its disk. It takes no lock.
-func (m *Member) IsUnreplicated() bool { return m.IsStandalone() || m.isConfirmedUnreplicated.Load() }
+func (m *Manager) IsUnreplicated() bool { return m.IsStandalone() || m.isConfirmedUnreplicated.Load() }
 
 // ProbeReplicated reports whether the cluster has enough nodes for a second voter. It may run a round of exchanges,
 // because the address book may be from before the cluster grew.
-func (m *Member) ProbeReplicated(ctx context.Context) bool {
+func (m *Manager) ProbeReplicated(ctx context.Context) bool {
 	if !m.isReplicated() {
 		m.refreshAddresses(ctx, false)
 	}
@@ -50,19 +50,19 @@ func (m *Member) ProbeReplicated(ctx context.Context) bool {
 }
 
 // LacksThirdNode returns wire.NodeReport.LacksThirdNode. It takes no lock.
-func (m *Member) LacksThirdNode() bool { return !m.hasSavedThirdNode.Load() }
+func (m *Manager) LacksThirdNode() bool { return !m.hasSavedThirdNode.Load() }
 
-func (m *Member) isReplicated() bool { return len(m.listCountedNodes()) >= minReplicatedNodeCount }
+func (m *Manager) isReplicated() bool { return len(m.listCountedNodes()) >= minReplicatedNodeCount }
 
 // listCountedNodes omits the inactive nodes, which an outdated address book can still list. A lost node may have voted, and counts.
-func (m *Member) listCountedNodes() []*wire.Node {
+func (m *Manager) listCountedNodes() []*wire.Node {
 	self, inactiveIDs := m.config.Storage.Identity().NodeId, m.getInactiveNodes().GetInactiveNodeIds()
 	return slices.DeleteFunc(m.config.Router.ListNodes(), func(node *wire.Node) bool { return node.Id != self && containsID(inactiveIDs, node.Id) })
 }
 
 // ConfirmUnreplicated returns once IsUnreplicated is true or a third node is known. runs is the history of this node's disk.
 // It returns an error if the other node has witnessed a sync that runs lacks, as from a move of replicas between the two.
-func (m *Member) ConfirmUnreplicated(ctx context.Context, runs []*wire.Run) error {
+func (m *Manager) ConfirmUnreplicated(ctx context.Context, runs []*wire.Run) error {
 	for interval := minPollInterval; !m.IsUnreplicated() && !m.isReplicated(); interval = min(2*interval, maxPollInterval) {
 		addresses := collectAddresses(m.listCountedNodes())
 		addresses.add(m.config.Seeds...)
@@ -89,7 +89,7 @@ func (m *Member) ConfirmUnreplicated(ctx context.Context, runs []*wire.Run) erro
 
 // evaluateSizeAnswers learns the nodes in answers, and returns the addresses that may know of further ones. The answer of the
 // other member stands for all, because no shard gains a voter until that member has saved a third node.
-func (m *Member) evaluateSizeAnswers(answers []answer, ownRecord *wire.PeerRecord) (awaited []string, err error) {
+func (m *Manager) evaluateSizeAnswers(answers []answer, ownRecord *wire.PeerRecord) (awaited []string, err error) {
 	identity, hasMemberAnswer := m.config.Storage.Identity(), false
 	for _, answer := range answers {
 		peer := answer.announcement

@@ -5,12 +5,12 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-func (m *Member) getUsableVersions() clusterversion.Range {
+func (m *Manager) getUsableVersions() clusterversion.Range {
 	return clusterversion.GetSupported().Restrict(m.config.Storage.GetClusterVersion())
 }
 
 // checkVersions returns an error unless the sender of announcement has a cluster version in common with this node.
-func (m *Member) checkVersions(announcement *wire.Announcement) error {
+func (m *Manager) checkVersions(announcement *wire.Announcement) error {
 	sender := clusterversion.Range{
 		Minimum: clusterversion.Version(announcement.GetMinimumVersion()), Maximum: announcement.GetSender().GetBuild().GetRange().Maximum,
 	}

@@ -71,7 +71,7 @@ func (n *Node) runIncarnation(ctx context.Context) error {
 		current.tasks.fail(err)
 	} else {
 		n.current.Store(current)
-		n.member.RequestRefresh() // Peers judge this run's address by its history, which exists only now.
+		n.membership.RequestRefresh() // Peers judge this run's address by its history, which exists only now.
 		current.logger.Info("serving", "cluster_id", n.ClusterID(), "replica_count", len(current.store.ListReplicas()))
 		_ = n.config.Runtime.NewSignal().Wait(current.tasks.ctx) // Nothing sets the signal.
 		n.current.Store(nil)
@@ -105,11 +105,11 @@ func (c *incarnation) open() (err error) {
 		return fmt.Errorf("save the node's address: %w", err)
 	}
 	c.network = config.OpenNetwork(NetworkConfig{
-		Self: c.id, ClusterID: c.node.ClusterID(), ResolveAddress: c.node.member.ResolveAddress, Handler: c, Logger: c.logger,
+		Self: c.id, ClusterID: c.node.ClusterID(), ResolveAddress: c.node.membership.ResolveAddress, Handler: c, Logger: c.logger,
 	})
 	c.clock = clustertime.New(clustertime.Config{
 		Self: c.id, Source: config.Clock, MaxClockSkew: config.MaxClockSkew, MaxCeilingLead: lease.ComputeMaxCeilingLead(config.MaxClockSkew),
-		ListNodes: c.node.member.ListActiveNodes, DrawSeed: config.Runtime.Uint64,
+		ListNodes: c.node.membership.ListActiveNodes, DrawSeed: config.Runtime.Uint64,
 	})
 	c.store, err = store.Open(store.Config{
 		Node:              c.id,
@@ -132,7 +132,7 @@ func (c *incarnation) open() (err error) {
 		LogKeepBytes:      config.LogKeepBytes,
 		BootMemory:        c.bootMemory,
 		IsIdentityNew:     directory.IsIdentityNew(),
-		Members:           c.node.member,
+		Membership:        c.node.membership,
 		Controller:        c.node.router,
 		VersionGate:       c.node.GetVersionGate(),
 		Space:             c.node.space,
@@ -147,7 +147,7 @@ func (c *incarnation) open() (err error) {
 	}
 	c.startControl()
 	c.tasks.start(func(ctx context.Context) error {
-		return c.node.member.ConfirmUnreplicated(ctx, c.store.MakePeerRecord().Runs)
+		return c.node.membership.ConfirmUnreplicated(ctx, c.store.MakePeerRecord().Runs)
 	})
 	c.tasks.start(c.maintainDirectory)
 	c.tasks.start(c.deleteServedRemainders)
@@ -207,13 +207,13 @@ func (c *incarnation) startControl() {
 		Policy:          config.Placement,
 		CoverTimestamp:  c.clock.Cover,
 		HasRestarted:    c.node.directory.HasRestarted(),
-		CheckAddress:    c.node.member.CheckAddress,
-		ProbeStandalone: c.node.member.ProbeStandalone,
+		CheckAddress:    c.node.membership.CheckAddress,
+		ProbeStandalone: c.node.membership.ProbeStandalone,
 		Plan:            c.node.directory.Identity().Plan,
 		Logger:          c.logger,
 	})
 	reporter := agent.New(agent.Config{
-		Node:               c.node.member.DescribeSelf(),
+		Node:               c.node.membership.DescribeSelf(),
 		VersionGate:        c.node.GetVersionGate(),
 		OnClusterVersion:   c.learnedVersion.Store,
 		Router:             c.node.router,
@@ -225,19 +225,19 @@ func (c *incarnation) startControl() {
 		Runtime:            config.Runtime,
 		Logger:             c.logger,
 		NeedsSeedsToGrow:   c.node.needsSeedsToGrow,
-		LacksThirdNode:     c.node.member.LacksThirdNode,
+		LacksThirdNode:     c.node.membership.LacksThirdNode,
 		GetAbsentNodes:     c.node.directory.GetAbsentNodes,
-		OnAbsentNodes:      c.node.member.LearnAbsentNodes,
+		OnAbsentNodes:      c.node.membership.LearnAbsentNodes,
 		GetDiskSpace:       c.node.encodeDiskSpace,
 		FindFirstTenant:    c.engine.FindFirstTenant,
-		OnUnreachable:      c.node.member.RequestRefresh,
+		OnUnreachable:      c.node.membership.RequestRefresh,
 		RetiredNodes:       c.listQuarantined,
 		OnRetiredNodeEmpty: func(id keyspace.NodeID) { c.emptyNodeID.Store(uint64(id)) },
 		OnRetired:          func() { c.tasks.fail(errRetired) },
 		OnTokenLog:         config.OnTokenLog,
 		OnDecommissioned: func() {
 			c.logger.Info("this node has been decommissioned, and stops; to use the machine again, empty its data directory")
-			c.node.member.AnnounceAbsentNodes(c.tasks.ctx)
+			c.node.membership.AnnounceAbsentNodes(c.tasks.ctx)
 			c.tasks.fail(nil)
 		},
 	})
@@ -263,7 +263,7 @@ func (c *incarnation) maintainDirectory(ctx context.Context) error {
 		if err := c.node.saveReservations(); err != nil {
 			return err
 		}
-		if c.node.member.IsLost(c.id) {
+		if c.node.membership.IsLost(c.id) {
 			return errRetired
 		}
 		if id := c.emptyNodeID.Swap(0); slices.Contains(directory.Identity().QuarantinedNodeIds, id) {

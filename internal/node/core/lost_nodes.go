@@ -23,7 +23,7 @@ func checkNodeCount(ids []uint64) error {
 
 // excludeLostIDs returns those of ids that this node has not durably recorded as lost.
 func (n *Node) excludeLostIDs(ids []uint64) []uint64 {
-	return slices.DeleteFunc(slices.Clone(ids), func(id uint64) bool { return n.member.IsLost(keyspace.NodeID(id)) })
+	return slices.DeleteFunc(slices.Clone(ids), func(id uint64) bool { return n.membership.IsLost(keyspace.NodeID(id)) })
 }
 
 // handleDeclaration executes OPERATION_DECLARE_LOST.
@@ -61,8 +61,8 @@ func (n *Node) declareLost(ctx context.Context, ids []uint64, cause string) (unc
 func (d *declaration) announceLost(ctx context.Context, ids []uint64, cause string) (unconfirmed []*wire.Node) {
 	n := d.node
 	n.config.Logger.Warn("declaring nodes lost", "lost_node_ids", ids, "cause", cause)
-	n.member.AddLostNodes(ids)
-	nodes := slices.DeleteFunc(n.member.ListActiveNodes(), func(node *wire.Node) bool { return slices.Contains(ids, node.Id) })
+	n.membership.AddLostNodes(ids)
+	nodes := slices.DeleteFunc(n.membership.ListActiveNodes(), func(node *wire.Node) bool { return slices.Contains(ids, node.Id) })
 	reports := make([]*wire.NodeReport, len(nodes))
 	task.RunParallel(n.config.Runtime, len(nodes), len(nodes), func(index int) {
 		retryPeriod := inspectionRetryPeriod
@@ -85,7 +85,7 @@ func (n *Node) declareFormerIDsLost(ctx context.Context) error {
 	for interval := minDeclarationInterval; ; interval = min(2*interval, maxDeclarationInterval) {
 		pendingCount := 0
 		for _, id := range n.excludeLostIDs(n.directory.Identity().QuarantinedNodeIds) {
-			err := n.member.CheckOwnAddress(ctx, id)
+			err := n.membership.CheckOwnAddress(ctx, id)
 			if err == nil {
 				_, err = n.declareLost(ctx, []uint64{id}, "this node has quarantined its data")
 			}

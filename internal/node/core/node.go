@@ -118,10 +118,10 @@ type Components struct {
 
 // Node is one process's share of the cluster. Its methods are safe for concurrent use, also before and after Run.
 type Node struct {
-	config    Config
-	directory *datadir.Directory
-	router    *router.Router
-	member    *membership.Member
+	config     Config
+	directory  *datadir.Directory
+	router     *router.Router
+	membership *membership.Manager
 
 	// current is nil unless the store is open.
 	current atomic.Pointer[incarnation]
@@ -156,7 +156,7 @@ func Open(config Config) (*Node, error) {
 	}
 	n.declarations.restore(directory.GetReservations(), directory.Identity().NodeId, config.Runtime.Now())
 	n.router = router.New(router.Config{Caller: memberCaller{n}, Runtime: config.Runtime, Seeds: config.Seeds, Zone: config.Zone})
-	n.member = membership.New(membership.Config{
+	n.membership = membership.New(membership.Config{
 		Address:        config.Address,
 		HTTPAddress:    config.HTTPAddress,
 		Zone:           config.Zone,
@@ -182,8 +182,8 @@ func (n *Node) makePeerRecord() *wire.PeerRecord {
 // Router returns the router, which outlives a change of identity.
 func (n *Node) Router() *router.Router { return n.router }
 
-// Member returns the handler of exchanges and of init.
-func (n *Node) Member() *membership.Member { return n.member }
+// Membership returns the handler of exchanges and of init.
+func (n *Node) Membership() *membership.Manager { return n.membership }
 
 // ClusterID returns the ID of the node's cluster, or "" while it is uninitialized.
 func (n *Node) ClusterID() string { return n.directory.Identity().ClusterId }
@@ -192,9 +192,9 @@ func (n *Node) ClusterID() string { return n.directory.Identity().ClusterId }
 func (n *Node) Run(ctx context.Context) error {
 	tasks := newSupervisor(ctx, n.config.Runtime)
 	tasks.start(n.monitorDisk)
-	err := n.member.Discover(tasks.ctx)
+	err := n.membership.Discover(tasks.ctx)
 	if err == nil {
-		tasks.start(n.member.Run)
+		tasks.start(n.membership.Run)
 		err = n.serve(tasks)
 	}
 	tasks.fail(err)
@@ -216,15 +216,15 @@ func (n *Node) serve(tasks *supervisor) error {
 		if len(n.directory.Identity().QuarantinedNodeIds) > 0 {
 			tasks.start(n.declareFormerIDsLost)
 		}
-		if err := n.member.Join(ctx); err != nil {
+		if err := n.membership.Join(ctx); err != nil {
 			return err
 		}
 		cause := n.runIncarnation(ctx)
 		if !isIdentityLost(cause) {
 			return cause
 		}
-		if id := n.directory.Identity().NodeId; !n.member.IsLost(keyspace.NodeID(id)) && !errors.Is(cause, errRetired) {
-			if err := n.member.CheckOwnAddress(ctx, id); err != nil {
+		if id := n.directory.Identity().NodeId; !n.membership.IsLost(keyspace.NodeID(id)) && !errors.Is(cause, errRetired) {
+			if err := n.membership.CheckOwnAddress(ctx, id); err != nil {
 				return err
 			}
 		}
@@ -272,7 +272,7 @@ func (n *Node) describeUnavailable() error {
 			"not initialized: the node at %s is waiting for 'driftproof init' or for an initialized --join address", n.config.Address)
 	} else if identity.NodeId == 0 {
 		reason = "is joining cluster " + identity.ClusterId
-		if refusal := n.member.GetJoinRefusal(); refusal != nil {
+		if refusal := n.membership.GetJoinRefusal(); refusal != nil {
 			reason += ": " + wire.ErrorResponse(refusal).Message
 		}
 	}
@@ -282,7 +282,7 @@ func (n *Node) describeUnavailable() error {
 // needsSeedsToGrow returns wire.NodeReport.NeedsSeedsToGrow. Shards have one voter only until a cluster has a third node.
 func (n *Node) needsSeedsToGrow() bool {
 	identity := n.directory.Identity()
-	return n.member.IsStandalone() && identity.NodeId < 3 && len(identity.Plan.GetNodes()) < 3
+	return n.membership.IsStandalone() && identity.NodeId < 3 && len(identity.Plan.GetNodes()) < 3
 }
 
 // monitorDisk samples the free space (S6).

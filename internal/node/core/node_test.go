@@ -87,7 +87,7 @@ func startNode(t *testing.T, fileSystem vfs.FS) *testNode {
 }
 
 func (n *testNode) initialize() *testNode {
-	_, err := n.Member().Init(n.ctx, &wire.InitRequest{ShardCount: 2, NodeCount: 1})
+	_, err := n.Membership().Init(n.ctx, &wire.InitRequest{ShardCount: 2, NodeCount: 1})
 	require.NoError(n.t, err)
 	return n
 }

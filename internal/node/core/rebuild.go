@@ -33,7 +33,7 @@ func (c *incarnation) handleRebuild(encoded *wire.Request) (*wire.RebuildResult,
 		return nil, err
 	}
 	attempt.NamedIDs, attempt.CommandID = slices.Compact(slices.Sorted(slices.Values(request.LostNodeIds))), request.CommandId
-	attempt.RetiredIDs, attempt.ListActiveNodes = n.directory.GetAbsentNodes().GetInactiveNodeIds(), n.member.ListActiveNodes
+	attempt.RetiredIDs, attempt.ListActiveNodes = n.directory.GetAbsentNodes().GetInactiveNodeIds(), n.membership.ListActiveNodes
 	plan, err := attempt.Plan(ctx)
 	if err != nil {
 		return nil, err
@@ -93,7 +93,7 @@ func (n *Node) declareAndRebuild(ctx context.Context, d *declaration, attempt *r
 // newRebuild requires that exactly the lost nodes are silent. Any other one could hold a newer replica, or complete a majority.
 func (n *Node) newRebuild(d *declaration) (*rebuild.Rebuild, error) {
 	attempt := &rebuild.Rebuild{LostIDs: d.LostNodeIds, Router: n.router, Caller: n.config.Caller, Runtime: n.config.Runtime, Logger: n.config.Logger}
-	nodes, active := d.nodes, n.member.ListActiveNodes()
+	nodes, active := d.nodes, n.membership.ListActiveNodes()
 	hasNode := func(nodes []*wire.Node, id uint64) bool {
 		return slices.ContainsFunc(nodes, func(node *wire.Node) bool { return node.Id == id })
 	}

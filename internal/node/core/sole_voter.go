@@ -60,7 +60,7 @@ func (c *incarnation) checkBootMemory(ctx context.Context) error {
 		c.node.config.DataDirectory, witness.Sequence, c.bootMemory.GetPath())
 	// The disk may be from before the cluster grew. The later voters then refuse it, and the node rejoins (S4).
 	c.logger.Warn("checking whether the cluster has grown since this data directory was current", "cause", refusal)
-	if err := c.node.member.ConfirmUnreplicated(ctx, runs); err != nil || !c.node.member.IsUnreplicated() {
+	if err := c.node.membership.ConfirmUnreplicated(ctx, runs); err != nil || !c.node.membership.IsUnreplicated() {
 		return err
 	}
 	return refusal
@@ -85,7 +85,7 @@ func (c *incarnation) isSoleVoter(shard *wire.Descriptor) bool {
 
 // refuseQuarantine returns cause, or an error that ends the process if cause is a rollback and no other node has a replica of the data.
 func (c *incarnation) refuseQuarantine(ctx context.Context, cause error) error {
-	member := c.node.member
+	member := c.node.membership
 	if !errors.Is(cause, consensus.ErrRolledBack) || member.IsLost(c.id) || (!c.hasConfirmedSoleVoter && member.ProbeReplicated(ctx)) {
 		return cause
 	}

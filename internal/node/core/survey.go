@@ -47,7 +47,7 @@ type statusSurvey struct {
 
 // describeProcess is the whole answer to OPERATION_INSPECT_NODE while the store is not open.
 func (n *Node) describeProcess() *wire.NodeReport {
-	return &wire.NodeReport{Node: n.member.DescribeSelf(), LostNodeIds: n.directory.GetAbsentNodes().GetLostNodeIds()}
+	return &wire.NodeReport{Node: n.membership.DescribeSelf(), LostNodeIds: n.directory.GetAbsentNodes().GetLostNodeIds()}
 }
 
 // handleInspection executes OPERATION_INSPECT_NODE.
@@ -64,7 +64,7 @@ func (c *incarnation) handleInspection(encoded *wire.Request) (*wire.NodeReport,
 	ctx, cancel := runtime.WithTimeout(c.tasks.ctx, inspectionTimeout)
 	defer cancel()
 	declarations := c.node.declarations.update(request, runtime.Now())
-	for c.node.member.AddLostNodes(ids); !c.node.isInspectionDurable(request); {
+	for c.node.membership.AddLostNodes(ids); !c.node.isInspectionDurable(request); {
 		if err := runtime.Sleep(ctx, lossPollInterval); err != nil {
 			return nil, err
 		}

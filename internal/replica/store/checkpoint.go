@@ -50,7 +50,7 @@ func (c *checkpointer) maintain() {
 	silent := slices.DeleteFunc(slices.Clone(nodes), func(node keyspace.NodeID) bool {
 		peer := peers.GetPeer(node)
 		isRecent := !peers.IsExcluded(node) && now-max(peer.HeartbeatAt, s.startedAt) < exclusionDelay
-		return peer.IsAlive() || isRecent || s.config.Members.IsLost(node)
+		return peer.IsAlive() || isRecent || s.config.Membership.IsLost(node)
 	})
 	if !c.isUpdateDue(peers, silent) {
 		return

@@ -45,7 +45,7 @@ func (s *Store) isNeededForMajority(ctx context.Context) bool {
 	}
 	isSelfOrRunning := func(member *wire.Replica) bool { return member.Node() == s.config.Node || isRunning(member) }
 	canReturn := func(member *wire.Replica) bool {
-		return member.Node() != s.config.Node && !s.config.Members.IsLost(member.Node())
+		return member.Node() != s.config.Node && !s.config.Membership.IsLost(member.Node())
 	}
 	return slices.ContainsFunc(s.registry.list(), func(replica *shard.Replica) bool {
 		status := replica.Status()

@@ -68,7 +68,7 @@ func runWithEngineFS(t *testing.T, engineFS vfs.FS, test func(*storeFixture)) {
 		}
 		require.NoError(t, Bootstrap(engine, 1, []*wire.Descriptor{descriptor}))
 		f.config = Config{
-			Node: 1, Engine: engine, Log: log, Runtime: task.System{}, Network: f, Members: f, Controller: f, Logger: logger,
+			Node: 1, Engine: engine, Log: log, Runtime: task.System{}, Network: f, Membership: f, Controller: f, Logger: logger,
 			WorkerCount: 1, MaxClockSkew: time.Second, GCInterval: time.Second, IsIdentityNew: true, Space: diskspace.New(engineFS, ""),
 			VersionGate: func() clusterversion.State {
 				return clusterversion.State{Required: clusterversion.Extended, Active: clusterversion.Extended}

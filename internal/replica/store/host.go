@@ -120,6 +120,6 @@ func (w *worker) startGets() {
 	w.gets = nil
 }
 
-func (w *worker) IsNodeLost(node keyspace.NodeID) bool { return w.store.config.Members.IsLost(node) }
+func (w *worker) IsNodeLost(node keyspace.NodeID) bool { return w.store.config.Membership.IsLost(node) }
 
-func (w *worker) IsUnreplicated() bool { return w.store.config.Members.IsUnreplicated() }
+func (w *worker) IsUnreplicated() bool { return w.store.config.Membership.IsUnreplicated() }

@@ -39,7 +39,7 @@ func (s *Store) HandleFrame(from keyspace.NodeID, frame []byte) {
 
 // admitFrame refuses everything from a lost node, and from a run on a rolled-back disk, which it tells so (S4).
 func (s *Store) admitFrame(from keyspace.NodeID, origin lease.Origin, now hlc.Reading) bool {
-	if s.ctx.Err() != nil || s.config.Members.IsLost(from) {
+	if s.ctx.Err() != nil || s.config.Membership.IsLost(from) {
 		return false
 	}
 	remembered, admission := s.peers.Admit(from, origin, now)

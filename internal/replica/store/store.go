@@ -41,8 +41,8 @@ type Network interface {
 	Call(ctx context.Context, to keyspace.NodeID, payload []byte) ([]byte, error)
 }
 
-// Members is what the node knows about the cluster's nodes without the catalog: the methods of membership.Member.
-type Members interface {
+// Membership is what the node knows about the cluster's nodes without the catalog: the methods of membership.Manager.
+type Membership interface {
 	IsLost(keyspace.NodeID) bool
 	IsUnreplicated() bool
 }
@@ -81,7 +81,7 @@ type Config struct {
 	ReadProcessTime func() time.Duration
 	// IsIdentityNew says that this process created the data directory's identity, so no earlier run has used it.
 	IsIdentityNew bool
-	Members       Members
+	Membership    Membership
 	Controller    Controller
 	VersionGate   clusterversion.Gate
 	Space         *diskspace.Allocator

@@ -119,7 +119,7 @@ func (e endpoint) Call(ctx context.Context, address string, request *wire.Reques
 func (e endpoint) Exchange(ctx context.Context, address string, request *wire.Announcement) (*wire.Announcement, error) {
 	sent := request.CloneVT()
 	return executeCall(ctx, e, e.cluster.findByAddress(address), 0, func(server *instance, respond func(*wire.Announcement, error)) {
-		response, err := server.core.Member().HandleExchange(sent)
+		response, err := server.core.Membership().HandleExchange(sent)
 		respond(response.CloneVT(), err)
 	})
 }

@@ -29,7 +29,7 @@ func TestLostNodeIsToldWithoutTheCatalog(t *testing.T) {
 		c.Nodes[1].Kill()
 		c.Sleep(5 * time.Second)
 		resume()
-		c.WaitUntil("the lost node gives up its ID", func() bool { return lost.instance.core.Member().DescribeSelf().Id == 0 })
+		c.WaitUntil("the lost node gives up its ID", func() bool { return lost.instance.core.Membership().DescribeSelf().Id == 0 })
 	})
 }
 
@@ -39,7 +39,9 @@ func bootOldCopy(c *Cluster, node *Node, old DiskImage) (current DiskImage) {
 	current = node.CopyDisk()
 	node.RestoreDisk(old, false)
 	node.Start()
-	c.WaitUntil("the node gives up its ID", func() bool { return node.instance.core != nil && node.instance.core.Member().DescribeSelf().Id == 0 })
+	c.WaitUntil("the node gives up its ID", func() bool {
+		return node.instance.core != nil && node.instance.core.Membership().DescribeSelf().Id == 0
+	})
 	return current
 }
 
@@ -51,7 +53,7 @@ func TestQuarantinedIDIsLostWithoutTheCatalog(t *testing.T) {
 		c.setConnected(c.Nodes[0], c.Nodes[1], false)
 		bootOldCopy(c, node, old)
 		for _, other := range listOthers(c, node) {
-			c.WaitUntil("the former ID is lost", func() bool { return other.instance.core.Member().IsLost(id) })
+			c.WaitUntil("the former ID is lost", func() bool { return other.instance.core.Membership().IsLost(id) })
 		}
 		require.False(c, node.IsOpen())
 	})

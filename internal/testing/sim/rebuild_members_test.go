@@ -240,7 +240,7 @@ func TestRebuildThatFailsAfterItsDeclarationHasAnUnknownOutcome(t *testing.T) {
 		c.Sleep(3 * time.Second)
 		spare := f.findSpare(f.lagging)
 		c.Go(func() {
-			c.WaitUntil("the node is declared lost", func() bool { return spare.instance.core.Member().IsLost(f.lagging.id) })
+			c.WaitUntil("the node is declared lost", func() bool { return spare.instance.core.Membership().IsLost(f.lagging.id) })
 			spare.Kill()
 		})
 		_, err := f.client.Rebuild(true, f.lagging)

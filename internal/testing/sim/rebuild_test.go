@@ -167,7 +167,7 @@ func TestRebuildRequiresThatExactlyTheLostNodesAreSilent(t *testing.T) {
 		plan, err := f.client.Rebuild(false, f.leader, f.acknowledging)
 		require.NoError(c, err)
 		require.Len(c, listRebuilt(plan, f.original.Span()), 1)
-		require.False(c, f.lagging.instance.core.Member().IsLost(f.leader.id))
+		require.False(c, f.lagging.instance.core.Membership().IsLost(f.leader.id))
 	})
 }
 

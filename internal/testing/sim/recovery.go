@@ -103,7 +103,7 @@ func (c *Cluster) declareWipedNodesLost() {
 				for _, id := range replica.AwaitedNodes {
 					if owner := c.FindNode(id); !c.hasUnmountedVolume() && (owner == nil || (owner.lostID == id && !owner.isRolledBack)) {
 						c.counts["node declared lost"]++
-						node.instance.core.Member().AddLostNodes([]uint64{uint64(id)})
+						node.instance.core.Membership().AddLostNodes([]uint64{uint64(id)})
 					}
 				}
 			}

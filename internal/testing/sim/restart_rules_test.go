@@ -192,7 +192,7 @@ func TestPowerLossWithAMissingNodeWaitsUntilItIsDeclaredLost(t *testing.T) {
 		}
 		f.requireUnavailable()
 		require.Equal(c, []keyspace.NodeID{missing.id}, f.getReplica(f.leader).AwaitedNodes)
-		f.leader.instance.core.Member().AddLostNodes([]uint64{uint64(missing.id)})
+		f.leader.instance.core.Membership().AddLostNodes([]uint64{uint64(missing.id)})
 		f.waitForWrite("two of three voters take a write")
 	})
 }

@@ -188,7 +188,7 @@ func (c *Cluster) initialize() {
 	c.WaitUntil("the first node has opened its data directory", func() bool { return first.core != nil })
 	first.Go(func() {
 		request := &wire.InitRequest{ShardCount: uint32(c.config.ShardCount), NodeCount: uint32(len(c.Nodes))}
-		if _, err := first.core.Member().Init(first.ctx, request); err != nil {
+		if _, err := first.core.Membership().Init(first.ctx, request); err != nil {
 			c.Errorf("init: %v", err)
 		}
 	})

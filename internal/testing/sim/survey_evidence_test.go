@@ -23,7 +23,7 @@ func submitToNode(c *Cluster, node *Node, operation wire.Operation, value wire.M
 func requireNotLost(c *Cluster, named *Node) {
 	c.Sleep(time.Second)
 	for _, node := range c.Nodes {
-		require.False(c, node.IsOpen() && node.instance.core.Member().IsLost(named.id))
+		require.False(c, node.IsOpen() && node.instance.core.Membership().IsLost(named.id))
 	}
 }
 

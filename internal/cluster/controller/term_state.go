@@ -17,12 +17,12 @@ import (
 const (
 	// resultExpiryInterval separates the scans for expired results of requests.
 	resultExpiryInterval = time.Minute
-	// advanceTimeout doubles each time that it expires in a session, because the result of an abandoned transaction is not published.
+	// advanceTimeout doubles each time that it expires in a term, because the result of an abandoned transaction is not published.
 	advanceTimeout = 30 * time.Second
 )
 
-// session is the controller's state for one epoch of the catalog.
-type session struct {
+// termState is the controller's state for one epoch of the catalog.
+type termState struct {
 	config      Config
 	term        uint64
 	evidence    evidenceCollector
@@ -47,8 +47,8 @@ type session struct {
 	storedSilences *wire.NodeSilences
 }
 
-// startSession takes over the catalog. No other controller commits afterwards, so what it loads stays current.
-func startSession(ctx context.Context, config Config, term uint64, timeout *catalog.RequestTimeout) (*session, error) {
+// startTerm takes over the catalog. No other controller commits afterwards, so what it loads stays current.
+func startTerm(ctx context.Context, config Config, term uint64, timeout *catalog.RequestTimeout) (*termState, error) {
 	acquired, err := catalog.Acquire(ctx, catalog.Config{
 		Router: config.Router, Runtime: config.Runtime, Clock: config.Clock, Logger: config.Logger, RequestTimeout: timeout,
 		Retention: config.Retention, GCInterval: config.GCInterval, MaxClockSkew: config.MaxClockSkew, CoverTimestamp: config.CoverTimestamp,
@@ -67,7 +67,7 @@ func startSession(ctx context.Context, config Config, term uint64, timeout *cata
 	if stored.silences, err = acquired.ReadSilences(ctx); err != nil {
 		return nil, err
 	}
-	started := &session{config: config, term: term, catalog: acquired, cluster: newCluster(config, stored, config.Runtime.Now()), storedSilences: stored.silences}
+	started := &termState{config: config, term: term, catalog: acquired, cluster: newCluster(config, stored, config.Runtime.Now()), storedSilences: stored.silences}
 	started.placer = placer{cluster: started.cluster, lastInitialShard: acquired.LastInitialShard()}
 	started.monitor.GcInterval = config.GCInterval
 	settings, err := started.readSettings(ctx)
@@ -82,7 +82,7 @@ func startSession(ctx context.Context, config Config, term uint64, timeout *cata
 }
 
 // run returns when ctx is done or another controller has taken over.
-func (s *session) run(ctx context.Context) error {
+func (s *termState) run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	group := task.NewGroup(s.config.Runtime)
 	defer group.Wait()
@@ -104,7 +104,7 @@ func (s *session) run(ctx context.Context) error {
 }
 
 // repeatStep logs only the first of consecutive failures.
-func (s *session) repeatStep(ctx context.Context, name string, interval time.Duration, step func(context.Context) error) {
+func (s *termState) repeatStep(ctx context.Context, name string, interval time.Duration, step func(context.Context) error) {
 	for isFailing := false; ; {
 		err := step(ctx)
 		if err != nil && !isFailing && ctx.Err() == nil {
@@ -118,11 +118,11 @@ func (s *session) repeatStep(ctx context.Context, name string, interval time.Dur
 }
 
 // finishCommands commits the last step of the operator's commands that wait for the nodes' reports.
-func (s *session) finishCommands(ctx context.Context) error {
+func (s *termState) finishCommands(ctx context.Context) error {
 	return errors.Join(s.retireEmptyNodes(ctx), s.finishUpgrade(ctx))
 }
 
-func (s *session) advanceSafePoint(ctx context.Context) error {
+func (s *termState) advanceSafePoint(ctx context.Context) error {
 	ctx, cancel := s.config.Runtime.WithTimeout(ctx, advanceTimeout<<s.advanceTimeoutCount)
 	defer cancel()
 	startedAt := s.config.Clock.Read().Monotonic
@@ -136,7 +136,7 @@ func (s *session) advanceSafePoint(ctx context.Context) error {
 	return err
 }
 
-func (s *session) storeDescriptors(ctx context.Context) error {
+func (s *termState) storeDescriptors(ctx context.Context) error {
 	descriptors, removed, sequence := s.cluster.listChangedDescriptors(s.storedSequence)
 	err := s.catalog.PutDescriptors(ctx, descriptors, removed)
 	if err == nil {
@@ -146,7 +146,7 @@ func (s *session) storeDescriptors(ctx context.Context) error {
 	return err
 }
 
-func (s *session) storeSilences(ctx context.Context) error {
+func (s *termState) storeSilences(ctx context.Context) error {
 	silences := s.cluster.listSilences()
 	if slices.Equal(silences.FillingNodeIds, s.storedSilences.GetFillingNodeIds()) && slices.EqualFunc(silences.Silences, s.storedSilences.GetSilences(), func(a, b *wire.NodeSilences_Silence) bool {
 		return a.NodeId == b.NodeId && a.DurationNs == b.DurationNs
