@@ -38,7 +38,7 @@ const (
 	Refused
 )
 
-// Scheduler applies the rule of the package to the requests that a node executes, and queues a tenant's backlog while that delays
+// Scheduler applies the rule of the package to the requests that a node executes, and queues a tenant's excess requests while they delay
 // the others. Call is the caller's handle of a request. It takes the time from its caller, and is safe for concurrent use.
 //
 // A request's load is its bytes, or more if it is small, so that a standing queue of small requests has half of the capacity.

@@ -183,7 +183,7 @@ func TestTwoFloodsAloneGetEqualThroughput(t *testing.T) {
 	}
 }
 
-func TestWindowLimitsOnlyABacklogThatDelaysOthers(t *testing.T) {
+func TestWindowLimitsOnlyAQueueThatDelaysOthers(t *testing.T) {
 	withSlowTenants := func(m *nodeModel, count int) *nodeModel {
 		m.extraLatency = 50 * time.Millisecond
 		return m.addTenants(slices.Repeat([]int{1}, count)...)
@@ -208,7 +208,7 @@ func TestWindowLimitsOnlyABacklogThatDelaysOthers(t *testing.T) {
 		"minority of the throughput": {withSlowTenants(newNodeModel(time.Millisecond), 600).addTenants(400), false},
 		"few requests, large pages":  {pages, true},
 	} {
-		require.Zero(t, test.node.run((backlogIntervalCount-1)*Interval).window.limitBytes, name)
+		require.Zero(t, test.node.run((queuedIntervalCount-1)*Interval).window.limitBytes, name)
 		require.Equal(t, test.isLimiting, test.node.run(Interval).window.limitBytes > 0, name)
 	}
 }

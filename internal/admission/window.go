@@ -19,23 +19,23 @@ const (
 	// maxSlowFraction of the smaller tenants' requests may be slow in an interval.
 	maxSlowFraction = 0.01
 	minWindowBytes  = 16 << 10
-	// A backlog is no longer a burst once backlogIntervalCount consecutive intervals have had it.
-	backlogIntervalCount = 3
+	// A queue is no longer a burst once queuedIntervalCount consecutive intervals have had it.
+	queuedIntervalCount = 3
 )
 
-// window limits every tenant to the same bytes in execution, so backlogged tenants get equal throughput and the others never wait.
-// It keeps a backlog out of the followers, the disk and the Go scheduler, where nothing can reorder it. Because it is for each
+// window limits every tenant to the same bytes in execution, so tenants with a queue get equal throughput and the others never wait.
+// It keeps a queue out of the followers, the disk and the Go scheduler, where nothing can reorder it. Because it is for each
 // tenant and not for the node, a shard without a majority delays only its own tenants.
 //
 // It halves while tenants with at most half of the largest one's bytes are slow, and otherwise grows by an eighth until no tenant reaches it.
-// It stays above what the slow tenants have themselves, and above throughput × normal latency: by Little's law, less is no backlog.
+// It stays above what the slow tenants have themselves, and above throughput × normal latency: by Little's law, less is no queue.
 type window struct {
 	// limitBytes is 0 while it is unlimited.
 	limitBytes int64
 	// fastestWrite is the least latency of a recent write, or 0.
 	fastestWrite time.Duration
-	// backlogCount is the number of consecutive intervals with a backlog.
-	backlogCount int
+	// queuedCount is the number of consecutive intervals with a queue.
+	queuedCount int
 }
 
 // tenantSample describes one tenant in one interval.
@@ -91,12 +91,12 @@ func (w *window) adjust(samples iter.Seq[*tenantSample], syncLatency time.Durati
 	// A write may wait for the sync before its own.
 	normalLatency := max(jitterFactor*w.fastestWrite, 2*syncLatency)
 	minBytes := max(int64(float64(requestBytes)*normalLatency.Seconds()/Interval.Seconds())/max(limitedCount, 1), minWindowBytes)
-	if w.backlogCount++; largestBytes <= minBytes {
-		w.backlogCount = 0
+	if w.queuedCount++; largestBytes <= minBytes {
+		w.queuedCount = 0
 	}
 	slowBytes, areSmallerTenantsSlow := findSlowTenants(samples, largestMeanBytes/2)
 	switch minBytes = max(minBytes, slowBytes); {
-	case areSmallerTenantsSlow && w.backlogCount >= backlogIntervalCount && haveMostThroughput(samples, minBytes):
+	case areSmallerTenantsSlow && w.queuedCount >= queuedIntervalCount && haveMostThroughput(samples, minBytes):
 		currentBytes := cmp.Or(w.limitBytes, largestBytes)
 		w.limitBytes = min(max(currentBytes/2, minBytes), currentBytes+currentBytes/8)
 	case limitedCount > 0:

@@ -15,7 +15,7 @@ import (
 const garbagePercent = 400
 
 // getReserve returns the part of the budget for what neither share counts: the executable, and the
-// blocks that malloc keeps after a backlog of memtables has displaced them from the cache.
+// blocks that malloc keeps after unflushed memtables have displaced them from the cache.
 func getReserve(budget ByteSize) ByteSize {
 	const executableBytes, maxReserve = 32 * mebibyte, 256 * mebibyte
 	mallocBytes := max(budget-maxReserve, 0) / 4

@@ -70,7 +70,7 @@ func (c statsCollector) Collect(metrics chan<- prometheus.Metric) {
 		{"raft_log_size_bytes", float64(node.LogBytes), "Disk space of the Raft log."},
 		{"gc_versions_removed_total", float64(node.VersionsRemoved), "Versions and tombstones removed by sweeps."},
 		{"gc_value_files_cleaned_total", float64(node.ValueFilesCleaned), "Value files that the cleaner has emptied."},
-		{"gc_backlog_writes", float64(node.GarbageBacklog), "Writes that no sweep has visited."},
+		{"gc_backlog_writes", float64(node.UnsweptWriteCount), "Writes that no sweep has visited."},
 		{"engine_size_bytes", float64(node.EngineBytes), "Disk space of the storage engine."},
 		{"engine_compaction_debt_bytes", float64(node.CompactionDebtBytes), "Estimated bytes that the engine has yet to compact."},
 		{"engine_read_amplification", float64(node.ReadAmplification), "Sorted runs on disk that a read may consult."},

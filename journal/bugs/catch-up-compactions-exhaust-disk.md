@@ -10,5 +10,5 @@ Their tables were split for the earlier free space, since only `Open` and `Recla
 
 **Fix.** None was tried. The bug is open.
 
-**Test.** Marked: `TestCompactionsOfABacklogOfSmallValuesStayWithinTheFreeSpace`. It applies such a backlog to one engine with 9 MB of tables, on a volume of 165% of that.
+**Test.** Marked: `TestCompactionsOfPendingSmallValuesStayWithinTheFreeSpace`. It applies such a backlog to one engine with 9 MB of tables, on a volume of 165% of that.
 The files peaked at 188% or more in 30 runs, and the tables ended at about 150%. Without Pebble's own compactions the peak was 156%.

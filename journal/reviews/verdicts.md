@@ -122,7 +122,7 @@ A *marked* test is [expected to fail](../../docs/testing.md#known-issues). "Not 
 | | Cleanup exhausts the disks of all three replicas at once | [Fixed](../bugs/compaction-exhausts-disk.md) | Each engine stays within its own free space: `TestCleanupNeedsNoMoreSpaceThanTheReserve`, which has one engine |
 | | After a Raft snapshot, blob file rewrites exhaust the disk, and the node cannot start | [Fixed](../bugs/pinned-rewrites-exhaust-disk.md) | `TestBlobFileRewritesWaitWhileAReaderPinsTheirInputs` |
 | | With a peer down, that node stays full | [Open](../bugs/pinned-rewrites-exhaust-disk.md) | Not attempted. Marked: `TestFullDiskFreesTablesThatWereWrittenWithMoreSpace` |
-| | A nearly full follower exits while it catches up on small values | [Open](../bugs/catch-up-compactions-exhaust-disk.md) | No fix was tried. Marked: `TestCompactionsOfABacklogOfSmallValuesStayWithinTheFreeSpace` |
+| | A nearly full follower exits while it catches up on small values | [Open](../bugs/catch-up-compactions-exhaust-disk.md) | No fix was tried. Marked: `TestCompactionsOfPendingSmallValuesStayWithinTheFreeSpace` |
 | | Part of a large deleted tenant remains beside light writes | [Fixed](../bugs/deleted-tenant-beside-light-writes.md) | `TestPurgedTenantReturnsItsSpaceBesideLightWrites` |
 | | The same for a small tenant, or after a restart | [Open](../bugs/deleted-tenant-beside-light-writes.md) | No attempt is recorded. Marked: `TestSmallPurgedTenantReturnsItsSpaceBesideLightWrites`, `TestPurgedTenantReturnsItsSpaceAfterARestartBesideLightWrites` |
 | | A full node returns, needs Raft snapshots, and has little garbage, all at once | Not reproduced | In two runs of real processes, a full node with 2 GiB missed the deletion of 9% of its data. It installed 7 snapshots, kept over 310 MiB free, and accepted a put after 23 and 34 s. In one run it was full again at once, and was not watched further; in the other, 30 of 30 later puts succeeded. No test combines the three |

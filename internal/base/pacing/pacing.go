@@ -71,7 +71,7 @@ func (p *Pacer) Close() error {
 }
 
 // Pace is called often by long loops. Once their quantum has ended, it blocks until waiting requests have run.
-// urgency is 0 for work that keeps up, and rises to 1 as its backlog grows.
+// urgency is 0 for work that keeps up, and rises to 1 as it falls behind.
 func (p *Pacer) Pace(urgency float64) {
 	if p.isInQuantum(urgency) {
 		return

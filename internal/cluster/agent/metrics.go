@@ -35,7 +35,7 @@ func (m *metricsSampler) getMetrics(config *Config, replicas []store.ReplicaStat
 		m.syncedAt = now
 	}
 	metrics := &wire.NodeMetrics{
-		MaxClockSkewMs: config.MaxClockSkew.Milliseconds(), CeilingHeadroomMs: stats.CeilingHeadroom.Milliseconds(), GarbageWriteCount: stats.GarbageBacklog,
+		MaxClockSkewMs: config.MaxClockSkew.Milliseconds(), CeilingHeadroomMs: stats.CeilingHeadroom.Milliseconds(), GarbageWriteCount: stats.UnsweptWriteCount,
 		ReadRates: computeBucketRates(m.stats.ReadLatency, stats.ReadLatency, elapsed), WriteRates: computeBucketRates(m.stats.WriteLatency, stats.WriteLatency, elapsed),
 		OverloadedRate: float32(float64(stats.OverloadedRequests-m.stats.OverloadedRequests) / elapsed.Seconds()),
 		LogStalled:     now.Sub(m.syncedAt) >= reporting.LogStallTimeout, TimeCorrectionMs: stats.TimeCorrection.Milliseconds(), HasSkewedPeer: stats.HasSkewedPeer,

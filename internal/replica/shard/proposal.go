@@ -22,7 +22,7 @@ const (
 	// in flight, they bound how long one busy shard can hold up the others on its nodes.
 	maxProposalBytes  = 128 << 10
 	maxProposalWrites = 128
-	// fairShareWrites of each tenant go ahead of a backlog that does not fit one entry.
+	// fairShareWrites of each tenant go ahead of a queue that does not fit one entry.
 	fairShareWrites = 16
 )
 

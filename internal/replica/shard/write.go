@@ -37,7 +37,7 @@ func (r *Replica) proposeWrites() {
 	}
 }
 
-// promoteLightTenants keeps one tenant's backlog from delaying the others in the shard. Each tenant's writes stay in order.
+// promoteLightTenants keeps one tenant's queue from delaying the others in the shard. Each tenant's writes stay in order.
 func (l *leadership) promoteLightTenants() {
 	if len(l.writes) <= 2*fairShareWrites {
 		return

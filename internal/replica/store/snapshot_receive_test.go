@@ -33,7 +33,7 @@ func TestSnapshotWaitsWhileCompactionsAreBehind(t *testing.T) {
 		require.NoError(f, err)
 		measureDelay := func() time.Duration {
 			startedAt, header := time.Now(), &wire.SnapshotHeader{State: shards[0].State, ToReplicaId: 1}
-			engine.SampleBacklog()
+			engine.SamplePendingWork()
 			f.runUnlocked(func() { err = f.store.receiver.receivePart(2, 0, &wire.SnapshotPart{Header: header}) })
 			require.NoError(f, err)
 			return time.Since(startedAt)

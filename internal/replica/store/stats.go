@@ -51,8 +51,8 @@ type Stats struct {
 	// HasSkewedPeer is set while the clock of a live peer is beyond the bound of the local one.
 	HasSkewedPeer bool
 	Health        health.Status
-	// GarbageBacklog is the present number of writes that no sweep has visited.
-	GarbageBacklog uint64
+	// UnsweptWriteCount is the present number of writes that no sweep has visited.
+	UnsweptWriteCount uint64
 }
 
 // Stats returns the store's counters.
@@ -77,7 +77,7 @@ func (s *Store) Stats() Stats {
 	}
 	for _, replica := range s.registry.list() {
 		descriptor := replica.Status().Descriptor
-		stats.GarbageBacklog += s.config.Engine.EstimateBacklog(descriptor.ID())
+		stats.UnsweptWriteCount += s.config.Engine.EstimateUnsweptWrites(descriptor.ID())
 		stats.HasSkewedPeer = stats.HasSkewedPeer || s.hasSkewedMember(descriptor, now)
 	}
 	return stats

@@ -225,7 +225,7 @@ func (s *Store) runPeriodically(interval time.Duration, function func()) {
 }
 
 func (s *Store) runMaintenance() {
-	s.config.Engine.SampleBacklog()
+	s.config.Engine.SamplePendingWork()
 	s.sweeper.scheduleCleaning()
 	s.backlogs.removeExpired(s.ReadMonotonic())
 	s.spaceGuard.removeEndedShortages(0)

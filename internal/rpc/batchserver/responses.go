@@ -123,7 +123,7 @@ func (s *serverStream) takeResponses(buffer []byte) (extended []byte, hasMore bo
 	s.outbox.selectNextWrite()
 	s.updateWatch()
 	if hasMore = !s.outbox.isEmpty(); hasMore {
-		s.hasReceived = true // The client is reading a backlog, during which awaitCapacity may block its pings.
+		s.hasReceived = true // The client is reading queued responses, during which awaitCapacity may block its pings.
 	}
 	hasMore = hasMore || s.stopWatch != nil // The next call releases the memory.
 	s.mutex.Unlock()

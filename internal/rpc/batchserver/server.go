@@ -28,7 +28,7 @@ type streamLimits struct {
 	pauseBytes int
 	// Beyond dropBytes, which active requests can still reach, such responses lose their data and the client retries.
 	dropBytes int
-	// A stream is closed if no batch has arrived and no backlog of responses has advanced between two checks, idleCheckInterval apart.
+	// A stream is closed if no batch has arrived and no queue of responses has advanced between two checks, idleCheckInterval apart.
 	idleCheckInterval time.Duration
 }
 

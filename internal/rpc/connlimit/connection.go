@@ -216,7 +216,7 @@ func (c *Connection) Abort() {
 }
 
 // getGraceEnd returns when an Unauthenticated connection may be evicted. It requires limiter.mutex.
-// Protecting the waiters for a turn would hold every new connection, of peers too, in the kernel's backlog beyond its timeout.
+// Protecting the waiters for a turn would hold every new connection, of peers too, in the kernel's accept queue beyond its timeout.
 func (c *Connection) getGraceEnd() time.Duration {
 	if _, isIdle := c.owner.(idleHost); isIdle || c.isAwaitingTurn.Load() {
 		return c.graceStart + c.limiter.gracePeriod

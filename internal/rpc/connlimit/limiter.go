@@ -31,10 +31,10 @@ const (
 func (c Class) String() string { return [ClassCount]string{"unauthenticated", "client", "peer"}[c] }
 
 const (
-	// listenBacklog is Linux's default length of the queue of connections that wait to be accepted.
-	listenBacklog = 4096
-	// maxBacklogDelay is how long a connection waits in a full backlog.
-	maxBacklogDelay = time.Second
+	// acceptQueueLength is Linux's default length of the queue of connections that wait to be accepted.
+	acceptQueueLength = 4096
+	// maxAcceptQueueDelay is how long a connection waits in a full accept queue.
+	maxAcceptQueueDelay = time.Second
 	// minHandshakePeriod covers a TLS handshake over a long link or on a starved machine. With less, none completes under a flood.
 	minHandshakePeriod = 250 * time.Millisecond
 	// sampleCount is the number of an owner's connections among which the least recently used one is chosen.
@@ -59,7 +59,7 @@ type classState struct {
 // Limiter is safe for concurrent use.
 type Limiter struct {
 	origin time.Time
-	// gracePeriod protects a connection that was just accepted or used. With it, a full backlog drains within maxBacklogDelay.
+	// gracePeriod protects a connection that was just accepted or used. With it, a full accept queue drains within maxAcceptQueueDelay.
 	gracePeriod time.Duration
 	// handshakePeriod replaces it from a connection's first byte until EndHandshake, except while it waits for a turn. handshakePeriod >= gracePeriod.
 	handshakePeriod time.Duration
@@ -72,7 +72,7 @@ type Limiter struct {
 
 // New returns a limiter with a positive limit for each class.
 func New(limits [ClassCount]int) *Limiter {
-	l := &Limiter{origin: time.Now(), gracePeriod: maxBacklogDelay * time.Duration(min(limits[Unauthenticated], listenBacklog)) / listenBacklog}
+	l := &Limiter{origin: time.Now(), gracePeriod: maxAcceptQueueDelay * time.Duration(min(limits[Unauthenticated], acceptQueueLength)) / acceptQueueLength}
 	l.handshakePeriod = max(l.gracePeriod, minHandshakePeriod)
 	l.handshakes = newHandshakeLimiter(runtime.GOMAXPROCS(0))
 	for class, limit := range limits {

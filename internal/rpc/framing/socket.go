@@ -11,8 +11,8 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// maxBacklogBytes is above any one write. Only TLS's replies to a peer that does not read can reach it.
-const maxBacklogBytes = 2 * wire.MaxMessageBytes
+// maxUnsentBytes is above any one write. Only TLS's replies to a peer that does not read can reach it.
+const maxUnsentBytes = 2 * wire.MaxMessageBytes
 
 // Socket is a connection that can also write without blocking. Write and TryWrite are not called concurrently.
 type Socket interface {
@@ -64,7 +64,7 @@ func newSocket(connection net.Conn) (*bufferedSocket, error) {
 }
 
 // bufferedSocket lies below TLS, which cannot resume a partial write. After the handshake its Write
-// never blocks: what the socket does not accept becomes the backlog, which flush writes.
+// never blocks: what the socket does not accept is kept in unsent, which flush writes.
 type bufferedSocket struct {
 	Socket
 	// isBuffering is set, and Socket may be replaced, only before the stream is used concurrently.
@@ -77,9 +77,9 @@ type bufferedSocket struct {
 	readSequence  atomic.Uint64
 	receivedBytes atomic.Int64
 
-	mutex   sync.Mutex
-	backlog []byte
-	// isFlushing is set while flush writes bytes that precede backlog.
+	mutex  sync.Mutex
+	unsent []byte
+	// isFlushing is set while flush writes bytes that precede unsent.
 	isFlushing bool
 }
 
@@ -100,15 +100,15 @@ func (s *bufferedSocket) Write(data []byte) (count int, err error) {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if len(s.backlog) > maxBacklogBytes {
-		return 0, fmt.Errorf("the connection has %d unsent bytes; the limit is %d", len(s.backlog), maxBacklogBytes)
+	if len(s.unsent) > maxUnsentBytes {
+		return 0, fmt.Errorf("the connection has %d unsent bytes; the limit is %d", len(s.unsent), maxUnsentBytes)
 	}
-	if len(s.backlog) == 0 && !s.isFlushing {
+	if len(s.unsent) == 0 && !s.isFlushing {
 		if count, err = s.TryWrite(data); err != nil {
 			return count, err
 		}
 	}
-	s.backlog = append(s.backlog, data[count:]...)
+	s.unsent = append(s.unsent, data[count:]...)
 	return len(data), nil
 }
 
@@ -119,18 +119,18 @@ func (s *bufferedSocket) setUserTimeout(timeout time.Duration) error {
 	return setUserTimeout(s.descriptor, timeout)
 }
 
-func (s *bufferedSocket) hasBacklog() bool {
+func (s *bufferedSocket) hasUnsentBytes() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return len(s.backlog) > 0
+	return len(s.unsent) > 0
 }
 
-// flush blocks until the backlog is empty. It is not called concurrently.
+// flush blocks until unsent is empty. It is not called concurrently.
 func (s *bufferedSocket) flush() error {
 	for {
 		s.mutex.Lock()
-		data := s.backlog
-		s.backlog, s.isFlushing = nil, len(data) > 0
+		data := s.unsent
+		s.unsent, s.isFlushing = nil, len(data) > 0
 		s.mutex.Unlock()
 		if len(data) == 0 {
 			return nil

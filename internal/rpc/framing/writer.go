@@ -23,7 +23,7 @@ type writer struct {
 	// signal has capacity 1.
 	signal chan struct{}
 
-	// mutex is held while writing. The socket has a backlog only while the goroutine holds mutex or has been woken.
+	// mutex is held while writing. The socket has unsent bytes only while the goroutine holds mutex or has been woken.
 	mutex sync.Mutex
 	// source is nil before StartWriter and after Close.
 	source Source
@@ -60,7 +60,7 @@ func (s *Stream) WriteNow() {
 		s.ScheduleWrite()
 		return
 	}
-	needsGoroutine := s.socket.hasBacklog() || s.writeOnce() || s.socket.hasBacklog()
+	needsGoroutine := s.socket.hasUnsentBytes() || s.writeOnce() || s.socket.hasUnsentBytes()
 	s.writer.mutex.Unlock()
 	if needsGoroutine {
 		s.ScheduleWrite()
@@ -76,14 +76,14 @@ func (s *Stream) runWriter() {
 		}
 		runtime.Gosched() // Go runs a woken goroutine ahead of the other runnable ones.
 		s.writer.mutex.Lock()
-		for hasMore := true; s.flushBacklog() && hasMore; {
+		for hasMore := true; s.flushUnsentBytes() && hasMore; {
 			hasMore = s.writeOnce()
 		}
 		s.writer.mutex.Unlock()
 	}
 }
 
-func (s *Stream) flushBacklog() bool {
+func (s *Stream) flushUnsentBytes() bool {
 	err := s.socket.flush()
 	if err != nil {
 		s.cancel(err)
@@ -104,7 +104,7 @@ func (s *Stream) writeOnce() (hasMore bool) {
 		*w.buffer, w.hasMore = w.source((*w.buffer)[:0])
 		w.unsent = *w.buffer
 	}
-	// A large frame is written in parts, because the socket's backlog is a copy.
+	// A large frame is written in parts, because the socket copies its unsent bytes.
 	if part := w.unsent[:min(len(w.unsent), 2*TargetWriteBytes)]; len(part) > 0 {
 		if _, err := s.connection.Write(part); err != nil {
 			s.cancel(err)

@@ -193,7 +193,7 @@ func (b *Batch) Commit() error {
 		b.engine.reclaimer.addPurgedTenants(purgedTenants)
 	}
 	b.engine.deleted.excludePuts(&b.puts)
-	b.engine.backlog.unsweptWriteCount.Add(b.garbage.publishRecords())
+	b.engine.pendingWork.unsweptWriteCount.Add(b.garbage.publishRecords())
 	b.engine.reclaimer.writtenBytes.Add(b.dataBytes + b.separatedBytes)
 	b.engine.reclaimer.totalWrittenBytes.Add(int64(b.dataBytes + b.separatedBytes))
 	b.engine.separated.unflushedBytes.Add(int64(b.separatedBytes))
@@ -201,7 +201,7 @@ func (b *Batch) Commit() error {
 }
 
 // GetWriteDelay returns how long the caller should pause after Commit. It must be called before, since Commit releases the batch.
-func (b *Batch) GetWriteDelay() time.Duration { return b.engine.backlog.getWriteDelay(b.dataBytes) }
+func (b *Batch) GetWriteDelay() time.Duration { return b.engine.pendingWork.getWriteDelay(b.dataBytes) }
 
 func (b *Batch) release() {
 	b.garbage.reset()

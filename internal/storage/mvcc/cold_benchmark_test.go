@@ -38,7 +38,7 @@ func BenchmarkGetBeyondCache(b *testing.B) {
 	for f.Metrics().Compact.NumInProgress > 0 {
 		time.Sleep(time.Second)
 	}
-	f.SampleBacklog()
+	f.SamplePendingWork()
 	loadedCPU, _ := readProcessUsage(b)
 	for b.Loop() {
 		f.read(func(reader *Reader) {

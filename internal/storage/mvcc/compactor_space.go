@@ -25,7 +25,7 @@ type DiskSpace interface {
 
 // countDeferredBytes returns the most that flushes, blob file rewrites and the cleaner will write, which cannot stop halfway.
 func (c *compactor) countDeferredBytes() uint64 {
-	return uint64(c.engine.backlog.countUnflushedBytes() + c.copyingBytes.Load())
+	return uint64(c.engine.pendingWork.countUnflushedBytes() + c.copyingBytes.Load())
 }
 
 func (c *compactor) readFreeBytes() uint64 {

@@ -234,8 +234,8 @@ func TestCleanerStartsNoCopyThatExceedsTheFreeSpace(t *testing.T) {
 	require.Equal(t, 1, f.cleanWithHost(makeCleanerHost(0)))
 }
 
-// The backlog overwrites half of the keys and deletes 15%, between two calls of ReclaimSpace. Its flushed tables fit into the free space.
-func TestCompactionsOfABacklogOfSmallValuesStayWithinTheFreeSpace(t *testing.T) {
+// The load overwrites half of the keys and deletes 15%, between two calls of ReclaimSpace. Its flushed tables fit into the free space.
+func TestCompactionsOfPendingSmallValuesStayWithinTheFreeSpace(t *testing.T) {
 	t.Parallel()
 	const batchKeyCount = 8000
 	f := newFixture(t, Options{MemoryBytes: 16 << 20})

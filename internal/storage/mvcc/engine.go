@@ -40,7 +40,7 @@ type Engine struct {
 	reclaimer    reclaimer
 	compactor    compactor
 	flusher      flusher
-	backlog      backlog
+	pendingWork  pendingWork
 	deleted      deletedRuns
 	runHints     runHints
 	imports      baseRegistry
@@ -162,7 +162,7 @@ func (e *Engine) Metrics() *pebble.Metrics {
 func (e *Engine) applyBatch(batch *pebble.Batch) error {
 	err := e.getFailure()
 	if err == nil {
-		e.backlog.committed.Add(int64(batch.Len()) + int64(batch.Count())*memtableEntryBytes)
+		e.pendingWork.committed.Add(int64(batch.Len()) + int64(batch.Count())*memtableEntryBytes)
 		err = e.fail(batch.Commit(pebble.NoSync))
 	}
 	return errors.Join(err, batch.Close())

@@ -40,7 +40,7 @@ func TestBatchWithErrorWritesNothing(t *testing.T) {
 	batch.PutState(&wire.ShardState{})
 	require.ErrorContains(t, batch.Commit(), "no descriptor")
 	require.Nil(t, f.get("key", 1))
-	require.Zero(t, f.EstimateBacklog(testShard))
+	require.Zero(t, f.EstimateUnsweptWrites(testShard))
 	require.NoError(t, f.NewBatch().Commit())
 }
 

@@ -41,7 +41,7 @@ func TestGetReadsNoFilterOfALastLevelFarAboveTheMemory(t *testing.T) {
 	require.NoError(t, f.compactor.compactRanges(t.Context(), makeTagRange(tagVersion)))
 	f.get("000001-absent", 1)
 	require.EqualValues(t, 1, f.Metrics().Filter.Hits)
-	f.SampleBacklog()
+	f.SamplePendingWork()
 	f.get("000001-absent", 1)
 	require.EqualValues(t, 1, f.Metrics().Filter.Hits)
 }

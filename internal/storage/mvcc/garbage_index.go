@@ -125,8 +125,8 @@ func (g *garbageIndexes) remove(shard keyspace.ShardID) {
 	delete(g.byShard, shard)
 }
 
-// EstimateBacklog returns the number of shard's versions and retry records that no sweep has examined.
-func (e *Engine) EstimateBacklog(shard keyspace.ShardID) (writeCount uint64) {
+// EstimateUnsweptWrites returns the number of shard's versions and retry records that no sweep has examined.
+func (e *Engine) EstimateUnsweptWrites(shard keyspace.ShardID) (writeCount uint64) {
 	index := e.garbage.find(shard)
 	if index == nil {
 		return 0

@@ -22,7 +22,7 @@ func TestSmallBatchesShareRecords(t *testing.T) {
 		if watermark%7 == 0 {
 			f.restart()
 		}
-		require.EqualValues(t, writeCount-watermark, f.EstimateBacklog(testShard))
+		require.EqualValues(t, writeCount-watermark, f.EstimateUnsweptWrites(testShard))
 	}
 	require.Zero(t, f.countKeys(makeTagRange(tagGarbage)))
 }

@@ -65,7 +65,7 @@ func TestReleaseVisitsOnlyTheKeysThatItsHoldKept(t *testing.T) {
 	sweep, err := f.PlanSweep(testShard, span, 4, Holds{remaining})
 	require.NoError(t, err)
 	require.Equal(t, 1, f.commitSweep(sweep))
-	require.Zero(t, f.EstimateBacklog(testShard), "the release took more than one step")
+	require.Zero(t, f.EstimateUnsweptWrites(testShard), "the release took more than one step")
 }
 
 func TestVersionOfTwoHoldsWithOneTimestampGoesWithTheSecond(t *testing.T) {

@@ -61,7 +61,7 @@ func TestImportOfSeveralTablesReplacesShardDurably(t *testing.T) {
 	require.NoError(t, staged.Install(shard.State.Shard.Span()))
 	staged.Abort()
 	require.Equal(t, oldChunks, readChunks(t, pinned))
-	require.Equal(t, source.EstimateBacklog(testShard), target.EstimateBacklog(testShard))
+	require.Equal(t, source.EstimateUnsweptWrites(testShard), target.EstimateUnsweptWrites(testShard))
 	target.requireNoStagedFiles()
 	target.crash()
 	target.requireContent(shard, chunks)

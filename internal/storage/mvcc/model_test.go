@@ -296,7 +296,7 @@ func (n *modelNode) checkNoGarbageRemains(stamp hlc.Timestamp) {
 		n.sweepAll(keyspace.ShardID(shard), state.span, stamp-1, state.holds...)
 		n.replaceHolds(shard, nil, stamp)
 		n.sweepAll(keyspace.ShardID(shard), state.span, hlc.Max)
-		require.Zero(n.t, n.EstimateBacklog(keyspace.ShardID(shard)))
+		require.Zero(n.t, n.EstimateUnsweptWrites(keyspace.ShardID(shard)))
 		for _, tenant := range modelTenants {
 			for _, key := range modelKeys {
 				if _, isFound := state.get(tenant, key, hlc.Max); isFound {

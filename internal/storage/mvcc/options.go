@@ -93,10 +93,10 @@ func (o Options) getMemtableBytes() int64 {
 // makePebbleOptions returns the settings that journal/measurements/storage-tuning.md and journal/measurements/storage-write-cost.md measure.
 func (e *Engine) makePebbleOptions() *pebble.Options {
 	memtableBytes := e.options.getMemtableBytes()
-	e.reclaimer.engine, e.compactor.engine, e.backlog.engine = e, e, e
+	e.reclaimer.engine, e.compactor.engine, e.pendingWork.engine = e, e, e
 	e.compactor.limits.Store(new(compactionLimits))
 	options := &pebble.Options{
-		FS:                          monitoredFS{&tableFS{e.options.FS, e.backlog.paceTableWrite, &e.compactor}, e},
+		FS:                          monitoredFS{&tableFS{e.options.FS, e.pendingWork.paceTableWrite, &e.compactor}, e},
 		Comparer:                    comparer,
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		DisableWAL:                  true,
@@ -114,9 +114,9 @@ func (e *Engine) makePebbleOptions() *pebble.Options {
 			FlushBegin: func(pebble.FlushInfo) {
 				e.reclaimer.unflushedBytes.Store(0)
 				e.separated.unflushedBytes.Store(0)
-				e.backlog.flushing.Store(e.backlog.committed.Load())
+				e.pendingWork.flushing.Store(e.pendingWork.committed.Load())
 			},
-			FlushEnd:             func(pebble.FlushInfo) { e.backlog.flushed.Store(e.backlog.flushing.Load()) },
+			FlushEnd:             func(pebble.FlushInfo) { e.pendingWork.flushed.Store(e.pendingWork.flushing.Load()) },
 			ManifestCreated:      e.activateManifest,
 			BlobFileRewriteBegin: e.beginRewrite,
 			BlobFileRewriteEnd:   e.finishRewrite,

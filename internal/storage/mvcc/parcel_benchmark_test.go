@@ -159,7 +159,7 @@ func (l *parcelLoad) cleanUp(watermark hlc.Timestamp) {
 	for shard := range keyspace.ShardID(parcelShardCount + 1) {
 		l.sweepAll(shard, keyspace.FullSpan(), watermark)
 	}
-	l.SampleBacklog()
+	l.SamplePendingWork()
 	require.NoError(l.t, l.ReclaimSpace(context.Background()))
 	if l.group != nil {
 		indexes, err := l.ReadDurableIndexes()
@@ -211,7 +211,7 @@ func (l *parcelLoad) scanTenant(id keyspace.TenantID) (byteCount int) {
 // waitForBackgroundWork keeps the tree as it is on a node that keeps up.
 func (f *fixture) waitForBackgroundWork() {
 	runtime.Gosched()
-	for f.backlog.countUnflushedMemtables() > minUrgentMemtables {
+	for f.pendingWork.countUnflushedMemtables() > minUrgentMemtables {
 		time.Sleep(time.Millisecond)
 	}
 }

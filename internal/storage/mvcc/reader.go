@@ -48,7 +48,7 @@ type Reader struct {
 func (e *Engine) NewReader() *Reader {
 	proposalCount := e.deleted.proposalCount.Load()
 	pin := e.valueFiles.Pin()
-	iterator, err := e.db.NewIter(&pebble.IterOptions{UseL6Filters: !e.backlog.exceedsFilterCache.Load()})
+	iterator, err := e.db.NewIter(&pebble.IterOptions{UseL6Filters: !e.pendingWork.exceedsFilterCache.Load()})
 	r := &Reader{engine: e, iterator: iterator, err: e.fail(err), proposalCount: proposalCount, pin: pin}
 	r.key = r.keyStorage[:0]
 	return r

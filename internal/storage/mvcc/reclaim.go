@@ -118,7 +118,7 @@ func (r *reclaimer) reclaimSpace(ctx context.Context) error {
 	metrics := r.engine.db.Metrics()
 	diskBytes := metrics.Table.Local.LiveSize + metrics.BlobFiles.LiveSize
 	// The memtables count as taken space at their full size, so a flush of compressible data can end a pause.
-	isShortOfSpace := r.engine.backlog.countUnflushedBytes() >= minPartitionBytes && r.engine.options.Space.ReadFreeBytes(diskspace.Replication) == 0
+	isShortOfSpace := r.engine.pendingWork.countUnflushedBytes() >= minPartitionBytes && r.engine.options.Space.ReadFreeBytes(diskspace.Replication) == 0
 	if r.needsFlush.Swap(false) || isShortOfSpace || r.isReclaimable(r.unflushedBytes.Load(), diskBytes+uint64(r.engine.valueFiles.Size())) {
 		if err := r.engine.Flush(); err != nil {
 			return err

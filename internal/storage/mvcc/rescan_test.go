@@ -26,7 +26,7 @@ func TestRescanResumesAfterRestartAndRemovesTombstoneLast(t *testing.T) {
 	})
 	require.Zero(t, f.sweepAll(rightShard, span, stamp-1))
 	var removedCount int
-	for f.EstimateBacklog(rightShard) > 0 {
+	for f.EstimateUnsweptWrites(rightShard) > 0 {
 		sweep, err := f.PlanSweep(rightShard, span, stamp, nil)
 		require.NoError(t, err)
 		stepCount := f.commitSweep(sweep)

@@ -76,7 +76,7 @@ func (s *Sweep) hasCapacity(writeCount int) bool {
 	return writeCount < maxSweepWrites && s.indexBytes < maxSweepIndexBytes
 }
 
-func (s *Sweep) pace() { s.engine.options.Pace(s.engine.backlog.getSweepUrgency()) }
+func (s *Sweep) pace() { s.engine.options.Pace(s.engine.pendingWork.getSweepUrgency()) }
 
 // planRecords consumes the writes before the first that is above watermark. A rescan record has steps of its own.
 func (s *Sweep) planRecords(iterator *pebble.Iterator, watermark hlc.Timestamp) error {
@@ -253,7 +253,7 @@ func (s *Sweep) Commit(runIfValid func(func()) bool) (versionsRemoved int, err e
 	}
 	if s.newHead != s.head {
 		s.index.head.Store(s.newHead)
-		e.backlog.unsweptWriteCount.Add(-int64(s.newHead - s.head))
+		e.pendingWork.unsweptWriteCount.Add(-int64(s.newHead - s.head))
 	}
 	return s.versionCount, nil
 }

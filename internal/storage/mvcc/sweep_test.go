@@ -51,7 +51,7 @@ func TestSweepKeepsWritesMadeAfterPlanning(t *testing.T) {
 	const keyCount = 20_000
 	f := newFixture(t, Options{})
 	f.putAndDeleteKeys(keyCount)
-	for f.EstimateBacklog(testShard) > keyCount {
+	for f.EstimateUnsweptWrites(testShard) > keyCount {
 		f.commitSweep(f.planSweep(2))
 	}
 	sweep := f.planSweep(2)
@@ -105,15 +105,15 @@ func TestKeyWithManyVersionsIsSweptInBoundedStepsWithTombstoneLast(t *testing.T)
 		}
 		putVersion(batch, "hot", versionCount, nil)
 	})
-	require.EqualValues(t, versionCount, f.EstimateBacklog(testShard))
+	require.EqualValues(t, versionCount, f.EstimateUnsweptWrites(testShard))
 	totalCount := 0
 	for sweep := f.planSweep(versionCount); sweep != nil; sweep = f.planSweep(versionCount) {
 		removedCount := f.commitSweep(sweep)
 		require.Less(t, removedCount, 2*maxSweepWrites)
 		totalCount += removedCount
-		backlog := f.EstimateBacklog(testShard)
+		unsweptCount := f.EstimateUnsweptWrites(testShard)
 		f.restart()
-		require.Equal(t, backlog, f.EstimateBacklog(testShard))
+		require.Equal(t, unsweptCount, f.EstimateUnsweptWrites(testShard))
 		require.Nil(t, f.get("hot", versionCount))
 	}
 	require.Equal(t, versionCount, totalCount)
@@ -169,7 +169,7 @@ func TestInterruptedSweepChangesNoReadAndLeaksNothing(t *testing.T) {
 			interruptAndFinish(nil, watermark)
 			require.Equal(t, keyCount/2, f.countKeys(makeTagRange(tagVersion)), "after %d batches", batchLimit)
 			require.Zero(t, f.countKeys(makeTagRange(tagHeld))+f.countKeys(makeTagRange(tagGarbage)))
-			require.Zero(t, f.EstimateBacklog(testShard))
+			require.Zero(t, f.EstimateUnsweptWrites(testShard))
 		}
 		require.True(t, wasInterrupted || batchLimit > 4, "the sweep has only %d batches", batchLimit)
 	}

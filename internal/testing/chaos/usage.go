@@ -17,8 +17,8 @@ type Usage struct {
 	DiskBytes      float64 `json:"disk_bytes"`
 	ResidentBytes  float64 `json:"resident_bytes"`
 	GoroutineCount float64 `json:"goroutine_count"`
-	// BacklogWrites are the writes that no sweep has visited.
-	BacklogWrites float64 `json:"gc_backlog_writes"`
+	// UnsweptWrites are the writes that no sweep has visited.
+	UnsweptWrites float64 `json:"gc_backlog_writes"`
 }
 
 // resource describes one field of Usage.
@@ -34,7 +34,7 @@ var resources = []resource{
 	{"disk MiB", 1 << 20, func(u *Usage) *float64 { return &u.DiskBytes }, (*node).sumFileSizes},
 	{"memory MiB", 1 << 20, func(u *Usage) *float64 { return &u.ResidentBytes }, makeMetricReader("process_resident_memory_bytes")},
 	{"goroutines", 1, func(u *Usage) *float64 { return &u.GoroutineCount }, makeMetricReader("go_goroutines")},
-	{"garbage backlog", 1, func(u *Usage) *float64 { return &u.BacklogWrites }, makeMetricReader("driftproof_gc_backlog_writes")},
+	{"garbage backlog", 1, func(u *Usage) *float64 { return &u.UnsweptWrites }, makeMetricReader("driftproof_gc_backlog_writes")},
 }
 
 func makeMetricReader(series string) func(*node, context.Context) (float64, error) {

@@ -206,8 +206,8 @@ func (c *Cluster) listWrittenKeys() (keys []keyspace.Key) {
 func (n *Node) checkGarbage(keys []keyspace.Key, liveTenants map[keyspace.TenantID]bool) (err error) {
 	engine, replicas := n.instance.components.Engine, n.ListReplicas()
 	for _, replica := range replicas {
-		if id := replica.Route.Shard.ID(); id != keyspace.CatalogShard && engine.EstimateBacklog(id) > 0 {
-			return fmt.Errorf("shard %d has a backlog of %d writes at watermark %d", id, engine.EstimateBacklog(id), replica.Watermark)
+		if id := replica.Route.Shard.ID(); id != keyspace.CatalogShard && engine.EstimateUnsweptWrites(id) > 0 {
+			return fmt.Errorf("shard %d has a backlog of %d writes at watermark %d", id, engine.EstimateUnsweptWrites(id), replica.Watermark)
 		}
 	}
 	shards, err := engine.LoadShards()

@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	// maxQueuedArrivals bounds the open loop's backlog. A further arrival is dropped and counts as a miss.
+	// maxQueuedArrivals bounds the open loop's queue. A further arrival is dropped and counts as a miss.
 	maxQueuedArrivals = 1 << 18
 	maxIdleWorkers    = 512
 )

@@ -48,7 +48,7 @@ func (r *runner) newRandom() *rand.Rand {
 }
 
 // measure runs the warm-up and the measured period. It returns the measured time, which includes the wait
-// for the last answers so that a backlog lowers the throughput.
+// for the last answers so that a queue lowers the throughput.
 func (r *runner) measure(ctx context.Context, execute operation) time.Duration {
 	if r.OnStart != nil {
 		r.OnStart()

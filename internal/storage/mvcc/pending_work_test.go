@@ -39,17 +39,17 @@ func TestWritesAreDelayedOnlyWhileFlushesAreBehind(t *testing.T) {
 		}
 	}
 	writeBytes(memtableBytes * 3 / 2)
-	require.Zero(t, f.backlog.getWriteDelay(valueBytes))
+	require.Zero(t, f.pendingWork.getWriteDelay(valueBytes))
 	writeBytes(memtableBytes * 3 / 4)
-	firstDelay := f.backlog.getWriteDelay(valueBytes)
+	firstDelay := f.pendingWork.getWriteDelay(valueBytes)
 	require.Positive(t, firstDelay)
 	writeBytes(memtableBytes / 4)
-	require.Greater(t, f.backlog.getWriteDelay(valueBytes), firstDelay)
+	require.Greater(t, f.pendingWork.getWriteDelay(valueBytes), firstDelay)
 
 	close(resumeFlushes)
 	require.NoError(t, f.Flush())
 	require.True(t, wasUrgent.Load(), "no flush was paced with urgency 1")
-	require.Zero(t, f.backlog.getWriteDelay(valueBytes))
+	require.Zero(t, f.pendingWork.getWriteDelay(valueBytes))
 	require.NoError(t, f.Close())
 }
 
@@ -102,11 +102,11 @@ func TestSweepBecomesUrgentSoonerOnASaturatedNode(t *testing.T) {
 			putVersion(batch, fmt.Sprint(index), 1, nil)
 		}
 	})
-	require.Zero(t, f.backlog.getSweepUrgency())
+	require.Zero(t, f.pendingWork.getSweepUrgency())
 	f.SetSaturated(true)
-	require.InDelta(t, 1, f.backlog.getSweepUrgency(), 0)
+	require.InDelta(t, 1, f.pendingWork.getSweepUrgency(), 0)
 	f.commitSweep(f.planSweep(1))
-	require.Less(t, f.backlog.getSweepUrgency(), 1.0)
+	require.Less(t, f.pendingWork.getSweepUrgency(), 1.0)
 	f.EndSweepPass()
-	require.Zero(t, f.backlog.getSweepUrgency())
+	require.Zero(t, f.pendingWork.getSweepUrgency())
 }

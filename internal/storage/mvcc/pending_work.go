@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// Writes are delayed from a backlog of delayedMemtableCount memtables on. Pebble stops them at four.
+	// Writes are delayed from delayedMemtableCount unflushed memtables on. Pebble stops them at four.
 	delayedMemtableCount = 2
 	// The delay starts at minDelayPerByte, and doubles doublingsPerMemtable times for each further memtable.
 	minDelayPerByte      = 8 * time.Nanosecond
@@ -24,8 +24,8 @@ const (
 	minUrgentMemtables, maxUrgentMemtables = 1.5, delayedMemtableCount
 	minUrgentSublevels, maxUrgentSublevels = 3, 6
 	minUrgentWrites, maxUrgentWrites       = 48_000, 96_000
-	// Compactions and sweeps may fall backlogSlack times as far behind while they would delay an urgent flush, or requests that do not queue anyway.
-	backlogSlack = 4
+	// Compactions and sweeps may fall pendingWorkSlack times as far behind while they would delay an urgent flush, or requests that do not queue anyway.
+	pendingWorkSlack = 4
 )
 
 // These are Pebble's names for the files that a flush, a compaction and a blob file rewrite write.
@@ -35,15 +35,15 @@ const (
 	rewriteCategory    vfs.DiskWriteCategory = "pebble-blob-file-rewrite"
 )
 
-// backlog estimates how far background work is behind the writes.
-type backlog struct {
+// pendingWork estimates how far background work is behind the writes.
+type pendingWork struct {
 	engine *Engine
 	// flushed <= flushing <= committed count bytes. The first two are committed at the start of the last finished and the last
 	// started flush, so committed-flushed is too low by what the newest memtable held then.
 	committed, flushing, flushed atomic.Int64
-	// sublevelCount is the depth of level 0 at the last SampleBacklog.
+	// sublevelCount is the depth of level 0 at the last SamplePendingWork.
 	sublevelCount atomic.Int32
-	// exceedsFilterCache is set if the tables' filters did not fit in the block cache at the last SampleBacklog.
+	// exceedsFilterCache is set if the tables' filters did not fit in the block cache at the last SamplePendingWork.
 	exceedsFilterCache atomic.Bool
 	// unsweptWriteCount is the writes committed less the writes swept since the last EndSweepPass.
 	unsweptWriteCount atomic.Int64
@@ -54,74 +54,74 @@ type backlog struct {
 
 // FlushUrgently is Flush for a caller that blocks requests meanwhile, so the flush yields to them as little as possible.
 func (e *Engine) FlushUrgently() error {
-	e.backlog.urgentFlushCount.Add(1)
-	defer e.backlog.urgentFlushCount.Add(-1)
+	e.pendingWork.urgentFlushCount.Add(1)
+	defer e.pendingWork.urgentFlushCount.Add(-1)
 	return e.Flush()
 }
 
-func (b *backlog) getFlushUrgency() float64 {
-	if b.urgentFlushCount.Load() > 0 {
+func (p *pendingWork) getFlushUrgency() float64 {
+	if p.urgentFlushCount.Load() > 0 {
 		return 1
 	}
-	return computeUrgency(b.countUnflushedMemtables(), minUrgentMemtables, maxUrgentMemtables)
+	return computeUrgency(p.countUnflushedMemtables(), minUrgentMemtables, maxUrgentMemtables)
 }
 
-// SampleBacklog updates the urgency of compactions, and the use of filters. It is called about once a second.
-func (e *Engine) SampleBacklog() {
+// SamplePendingWork updates the urgency of compactions, and the use of filters. It is called about once a second.
+func (e *Engine) SamplePendingWork() {
 	metrics := e.db.Metrics()
-	e.backlog.sublevelCount.Store(metrics.Levels[0].Sublevels)
-	e.backlog.exceedsFilterCache.Store(metrics.Table.Local.LiveSize/maxFilteredTableFactor > uint64(e.options.MemoryBytes))
+	e.pendingWork.sublevelCount.Store(metrics.Levels[0].Sublevels)
+	e.pendingWork.exceedsFilterCache.Store(metrics.Table.Local.LiveSize/maxFilteredTableFactor > uint64(e.options.MemoryBytes))
 }
 
-// IsNearWriteStall reports whether level 0 had half of the depth at which Pebble stops all commits, at the last SampleBacklog.
+// IsNearWriteStall reports whether level 0 had half of the depth at which Pebble stops all commits, at the last SamplePendingWork.
 func (e *Engine) IsNearWriteStall() bool {
-	return int(e.backlog.sublevelCount.Load()) >= e.pebbleOptions.L0StopWritesThreshold/2
+	return int(e.pendingWork.sublevelCount.Load()) >= e.pebbleOptions.L0StopWritesThreshold/2
 }
 
 // SetSaturated reports whether the node has a standing queue of requests.
-func (e *Engine) SetSaturated(isSaturated bool) { e.backlog.isSaturated.Store(isSaturated) }
+func (e *Engine) SetSaturated(isSaturated bool) { e.pendingWork.isSaturated.Store(isSaturated) }
 
 // EndSweepPass reports that every shard has been swept up to a recent watermark.
-func (e *Engine) EndSweepPass() { e.backlog.unsweptWriteCount.Store(0) }
+func (e *Engine) EndSweepPass() { e.pendingWork.unsweptWriteCount.Store(0) }
 
 func computeUrgency(value, low, high float64) float64 { return min(max((value-low)/(high-low), 0), 1) }
 
 // computeSecondaryUrgency is computeUrgency for compactions and sweeps.
-func (b *backlog) computeSecondaryUrgency(value, low, high float64) float64 {
-	if !b.isSaturated.Load() || b.countUnflushedMemtables() >= delayedMemtableCount {
-		value /= backlogSlack
+func (p *pendingWork) computeSecondaryUrgency(value, low, high float64) float64 {
+	if !p.isSaturated.Load() || p.countUnflushedMemtables() >= delayedMemtableCount {
+		value /= pendingWorkSlack
 	}
 	return computeUrgency(value, low, high)
 }
 
-func (b *backlog) getSweepUrgency() float64 {
-	return b.computeSecondaryUrgency(float64(b.unsweptWriteCount.Load()), minUrgentWrites, maxUrgentWrites)
+func (p *pendingWork) getSweepUrgency() float64 {
+	return p.computeSecondaryUrgency(float64(p.unsweptWriteCount.Load()), minUrgentWrites, maxUrgentWrites)
 }
 
-func (b *backlog) paceTableWrite(category vfs.DiskWriteCategory) {
+func (p *pendingWork) paceTableWrite(category vfs.DiskWriteCategory) {
 	switch category {
 	case vfs.WriteCategoryUnspecified: // A staged snapshot.
-		b.engine.options.Pace(0)
+		p.engine.options.Pace(0)
 	case flushCategory:
-		b.engine.options.Pace(b.getFlushUrgency())
+		p.engine.options.Pace(p.getFlushUrgency())
 	default:
-		b.engine.options.Pace(b.computeSecondaryUrgency(float64(b.sublevelCount.Load()), minUrgentSublevels, maxUrgentSublevels))
+		p.engine.options.Pace(p.computeSecondaryUrgency(float64(p.sublevelCount.Load()), minUrgentSublevels, maxUrgentSublevels))
 	}
 }
 
-func (b *backlog) countUnflushedBytes() int64 {
-	flushedBytes := b.flushed.Load()
-	return b.committed.Load() - flushedBytes
+func (p *pendingWork) countUnflushedBytes() int64 {
+	flushedBytes := p.flushed.Load()
+	return p.committed.Load() - flushedBytes
 }
 
-func (b *backlog) countUnflushedMemtables() float64 {
-	return float64(b.countUnflushedBytes()) / float64(b.engine.pebbleOptions.MemTableSize)
+func (p *pendingWork) countUnflushedMemtables() float64 {
+	return float64(p.countUnflushedBytes()) / float64(p.engine.pebbleOptions.MemTableSize)
 }
 
 // getWriteDelay returns how long a writer that has committed byteCount bytes should pause. It is 0 unless flushes are behind.
 // Short pauses leave the cores and the disk to the flush, where Pebble's own stall would block reads and writes for seconds.
-func (b *backlog) getWriteDelay(byteCount uint64) time.Duration {
-	memtableCount := b.countUnflushedMemtables()
+func (p *pendingWork) getWriteDelay(byteCount uint64) time.Duration {
+	memtableCount := p.countUnflushedMemtables()
 	if memtableCount < delayedMemtableCount {
 		return 0
 	}
