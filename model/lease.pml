@@ -43,7 +43,7 @@
 #define RELEASE_OF_EARLIER_TERM    12
 #define ANSWER_INQUIRY_AS_LEADER   13
 #define EPOCH_SURVIVES_NEW_BOOT    14
-#define SERVE_AFTER_HANDOFF        15
+#define SERVE_AFTER_TRANSFER        15
 #define EPOCH_END_BEFORE_EXPIRY    16
 #define VOTE_RIGHT_AFTER_RESTART   17
 #define ENTRY_WITHOUT_HIGH_WATER   18
@@ -280,7 +280,7 @@ end:
 	/* The observed leader. */
 	STEP(self == 0 && PROPERTY == CEILING && HAS_SUPPORT(0)) hasUsedTimestamp = true END
 	STEP(self == 0 && PROPERTY == CEILING && HAS_SUPPORT(1)) hasUsedTimestamp = true; ADD(maxGranted, 0) END
-	STEP(self == 0 && isServing && !hasSentRelease) sendRelease(); isServing = IS_MUTANT(SERVE_AFTER_HANDOFF) END
+	STEP(self == 0 && isServing && !hasSentRelease) sendRelease(); isServing = IS_MUTANT(SERVE_AFTER_TRANSFER) END
 
 	/* Grants, epochs and bindings. */
 	STEP(PROPERTY != BINDING && NEEDS_SUPPORT(self) && (HAS(confirmed, self) || IS_MUTANT(GRANT_WITHOUT_BINDING)))
@@ -311,7 +311,7 @@ end:
 	RECEIVE_FROM(2)
 #ifdef REPLACED
 	RECEIVE_FROM(3)
-	/* An outgoing leader hands over instead of leaving the joint configuration. */
+	/* An outgoing leader transfers leadership instead of leaving the joint configuration. */
 	STEP(role[self] == SERVING && answers[self] == 0 && (isServing || !IS_OBSERVED(self)) && \
 	     (config[self] == OLD || (config[self] == JOINT && self != REPLACED))) proposeMembership(self) END
 #endif

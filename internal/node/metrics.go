@@ -60,7 +60,7 @@ func (c statsCollector) Collect(metrics chan<- prometheus.Metric) {
 		{"raft_elections_total", float64(node.Elections), "Campaigns that raised the term."},
 		{"peer_timeouts_total", float64(node.PeerTimeouts), "Times that a silent peer was taken for failed."},
 		{"degradations_total", float64(node.Health.DegradationCount), "Times that the node became much slower than its peers."},
-		{"raft_handoffs_total", float64(node.Handoffs), "Planned transfers of leadership."},
+		{"raft_handoffs_total", float64(node.LeaderTransfers), "Planned transfers of leadership."},
 		{"heartbeats_sent_total", float64(node.Heartbeats), "Messages that renew ceilings and leases."},
 		{"raft_messages_sent_total", float64(node.MessagesSent), "Raft messages sent."},
 		{"raft_snapshots_sent_total", float64(node.SnapshotsSent), "Raft snapshots sent."},

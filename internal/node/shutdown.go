@@ -2,7 +2,7 @@ package node
 
 // A graceful stop fails no request, because each step ends one way in which a request can still arrive:
 //
-//  1. The probes fail and the node hands over its leaderships. It serves as before, until load balancers have noticed.
+//  1. The probes fail and the node transfers its leaderships. It serves as before, until load balancers have noticed.
 //  2. The ports refuse new connections, and each HTTP response closes its connection. Callers know that a refused connection has sent nothing.
 //  3. The servers close idle connections, send GOAWAY, and complete the requests in progress.
 //  4. The store stops. The streams of peers and Go clients end last, and their callers repeat what was in progress.
@@ -25,7 +25,7 @@ import (
 )
 
 const (
-	// drainTimeout bounds the handover of leaderships.
+	// drainTimeout bounds the transfer of leaderships.
 	drainTimeout = 5 * time.Second
 	// probeLifetime is how long a successful probe shows that a load balancer may use the node.
 	probeLifetime = time.Minute

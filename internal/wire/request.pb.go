@@ -54,7 +54,7 @@ const (
 	// learner, which becomes a voter in place of remove_node_id (if any) once it has caught up. With
 	// only remove_node_id it removes that learner or voter. generation -> route; or CODE_CONDITION_FAILED.
 	Operation_OPERATION_CHANGE_REPLICAS Operation = 9
-	// Starts a handoff to the voter on add_node_id.
+	// Starts a leadership transfer to the voter on add_node_id.
 	Operation_OPERATION_TRANSFER_LEADER Operation = 10
 	// Any replica: hashes what the shard shows at timestamp at, once it has applied an entry stamped at
 	// or above it. The leader commits such an entry if needed. at -> checksum, item_count, route.

@@ -11,4 +11,4 @@
 | Add up the gaps until a leader has lasted 5 s, and count the shard once they reach 5 s | Chosen. After several gaps it also counts between them. A single outage ends with the first leader |
 
 **Tests.** `TestShardThatLosesEachLeaderAtOnceIsCountedAsUnavailable` now requires the count in every second, not just once.
-`TestUnavailableCountOmitsShortHandoversAndEndsWithASingleOutage` covers the other side.
+`TestUnavailableCountOmitsShortLeadershipTransfersAndEndsWithASingleOutage` covers the other side.

@@ -8,7 +8,7 @@
 
 **Fix.** After a leader stops reporting a shard, the metric omits it for five steady report intervals. The status and the planner are unchanged.
 
-**Test.** `TestUnavailableCountOmitsAHandoverUntilItsDeadline`. On real processes all 278 samples of one growth were 0.
+**Test.** `TestUnavailableCountOmitsALeadershipTransferUntilItsDeadline`. On real processes all 278 samples of one growth were 0.
 After two of six nodes were killed, the metric and the status both counted 30 shards, and the alert fired within 71 s, with scrapes every 5 s.
 
 **Cost.** A shard whose leader resigns without a successor counts 5 s later, or up to 12.5 s above 250 nodes. One that has a leader again within each such period is not counted.

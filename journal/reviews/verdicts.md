@@ -102,7 +102,7 @@ A *marked* test is [expected to fail](../../docs/testing.md#known-issues). "Not 
 | | So does an isolated group of nodes | [Bounded](../decisions/token-table-age.md) | `TestCutOffGroupRefusesTokensAtTheMaximumTableAge` |
 | | A secured cluster without a majority fires no critical alert | [Fixed](../bugs/no-critical-alert-without-a-majority.md) | `TestAlertsFire` |
 | | Nor does the loss of all replicas of a shard, but one cut link does | [Fixed](../bugs/no-critical-alert-without-a-replica.md) | `TestAlertsFire`, `TestShardWithoutASurvivingReplicaIsCountedAsUnavailable` |
-| | Adding nodes fires `DriftproofShardsUnavailable` | [Fixed](../bugs/growth-fires-a-critical-alert.md) | `TestUnavailableCountOmitsAHandoverUntilItsDeadline` |
+| | Adding nodes fires `DriftproofShardsUnavailable` | [Fixed](../bugs/growth-fires-a-critical-alert.md) | `TestUnavailableCountOmitsALeadershipTransferUntilItsDeadline` |
 | | A stalled disk blocks `/metrics` | [Fixed](../bugs/disk-stall-blocks-metrics.md) | `TestBlockedEngineMetricsReturnTheLastSample` |
 | | A rebuild by address cannot be repeated | [Mitigated](../bugs/rebuild-by-address-not-repeatable.md) | The repeat needs the IDs, which the first error now names: `TestFailedRebuildByAddressNamesTheNodeIDs` |
 | | The metric omits a shard that loses each leader at once | [Open](../bugs/growth-fires-a-critical-alert.md) | Caused by the omission of handovers. Not attempted. Marked: `TestShardThatLosesEachLeaderAtOnceIsCountedAsUnavailable` |

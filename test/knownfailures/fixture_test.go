@@ -247,7 +247,7 @@ func (f *fixture) callAsLeader(node *localcluster.Node, request *wire.Request) (
 	return response
 }
 
-// countLeaderChanges counts the handoffs and campaigns that nodes have begun.
+// countLeaderChanges counts the leadership transfers and campaigns that nodes have begun.
 func countLeaderChanges(t *testing.T, nodes ...*localcluster.Node) float64 {
 	t.Helper()
 	return harness.SumMetric(t, "driftproof_raft_handoffs_total", nodes...) + harness.SumMetric(t, harness.ElectionsMetric, nodes...)

@@ -69,7 +69,7 @@ func TestRow14StalledMajorityRefusesWritesAtCeiling(t *testing.T) {
 }
 
 // The long stall ends only after both shards have taken writes, so they must have moved to other leaders.
-func TestRow14StalledLeaderHandsOverBusyAndIdleShards(t *testing.T) {
+func TestRow14StalledLeaderTransfersBusyAndIdleShards(t *testing.T) {
 	const longStall, idleKey = time.Minute, "z-idle"
 	t.Parallel()
 	f := startFixture(t, localcluster.Config{ExtraFlags: []string{"--merge-delay", "1h"}})

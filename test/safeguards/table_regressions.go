@@ -69,7 +69,7 @@ var regressionSafeguards = []safeguard{
 		edits: []edit{replace("max(m.host.Conditions().SyncLatency, m.getMajoritySyncLatency())", "time.Duration(0)")},
 	},
 	{
-		name: "fix-handoff-election", guard: inSimulation("TestHandoffCostsOneElection"), expected: `a handoff did not cost exactly one election`,
+		name: "fix-transfer-election", guard: inSimulation("TestLeadershipTransferCostsOneElection"), expected: `a handoff did not cost exactly one election`,
 		edits: []edit{replace("if release.HasSuccessor {", "if false {")},
 	},
 }

@@ -101,7 +101,7 @@ var ruleSafeguards = []safeguard{
 		edits: []edit{replace("id == 0 ||", "true ||")},
 	},
 	{
-		name: "S1-handoff-for-split", guard: inSimulation("TestLeaderThatNeverHadTheRightHalfSplitsItsShard"), expected: `expected within .* the shard changes`,
+		name: "S1-transfer-for-split", guard: inSimulation("TestLeaderThatNeverHadTheRightHalfSplitsItsShard"), expected: `expected within .* the shard changes`,
 		edits: []edit{replace("(awaitsSplit || awaitsMerge)", "(awaitsSplit && false || awaitsMerge)")},
 	},
 	{
@@ -113,7 +113,7 @@ var ruleSafeguards = []safeguard{
 		edits: []edit{replace("= d.state.Stamp, d.state.Watermark", "= d.state.Stamp, 0")},
 	},
 	{
-		name: "S2-handoff-for-merge", guard: inSimulation("TestLeaderThatNeverHadTheRightHalfUnlocksItsShard"), expected: `still leads the left shard`,
+		name: "S2-transfer-for-merge", guard: inSimulation("TestLeaderThatNeverHadTheRightHalfUnlocksItsShard"), expected: `still leads the left shard`,
 		edits: []edit{replace("(awaitsSplit || awaitsMerge)", "(awaitsSplit || awaitsMerge && false)")},
 	},
 	{

@@ -45,7 +45,7 @@ func (c *cluster) summarizeNodes(now time.Time) status.Summary {
 }
 
 // listNotableShards returns the first unavailable shards, and the serving ones with the highest request rates.
-func (c *cluster) listNotableShards(found *evidence, now time.Time) (unavailable, hot []*wire.ShardSummary, handoverCount uint64) {
+func (c *cluster) listNotableShards(found *evidence, now time.Time) (unavailable, hot []*wire.ShardSummary, transferCount uint64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	var active []*shardEntry
@@ -56,7 +56,7 @@ func (c *cluster) listNotableShards(found *evidence, now time.Time) (unavailable
 				active = append(active, shard)
 			}
 		case min(now.Sub(shard.splitAt), now.Sub(shard.transferredAt)) < c.getFirstReportsTimeout():
-			handoverCount++
+			transferCount++
 		case len(unavailable) < maxListedShards:
 			unavailable = append(unavailable, shard.summarize())
 		}
@@ -65,7 +65,7 @@ func (c *cluster) listNotableShards(found *evidence, now time.Time) (unavailable
 	for _, shard := range active[:min(len(active), maxListedShards)] {
 		hot = append(hot, shard.summarize())
 	}
-	return unavailable, hot, handoverCount
+	return unavailable, hot, transferCount
 }
 
 func (c *cluster) listLargestShards() (largest []*wire.ShardSummary) {

@@ -29,8 +29,8 @@ func TestHealthOfLargeClusterIsBounded(t *testing.T) {
 	later := startTime.Add(computeNodeTimeout(reporting.MaxInterval))
 	sendReports(t, c, later, reports[100:]...)
 	c.shardsByID[reports[0].Serving[0].Route.Shard.ID()].transferredAt = later
-	unavailable, _, handoverCount := c.listNotableShards(nil, later)
-	require.EqualValues(t, 1, handoverCount)
+	unavailable, _, transferCount := c.listNotableShards(nil, later)
+	require.EqualValues(t, 1, transferCount)
 	require.Len(t, unavailable, maxListedShards)
 	current := c.summarizeNodes(later)
 	require.EqualValues(t, 5000, current.Traffic.ReadRate)

@@ -3,7 +3,7 @@ package controller
 import "time"
 
 // outage measures how long a shard has lacked a reported leader. Its gaps add up until a leader has served for a whole
-// handover timeout, so a shard that loses each leader at once cannot pass for a series of handovers.
+// transfer timeout, so a shard that loses each leader at once cannot pass for a series of transfers.
 type outage struct {
 	// lostAt is the start of the present gap, or zero.
 	lostAt time.Time
@@ -36,7 +36,7 @@ func (o *outage) getPastDuration(servedUntil time.Time, timeout time.Duration) t
 	return o.pastDuration
 }
 
-// isUnavailable is false during a handover. A shard that flaps is unavailable between its gaps too, so that an alert keeps firing.
+// isUnavailable is false during a leadership transfer. A shard that flaps is unavailable between its gaps too, so that an alert keeps firing.
 func (o *outage) isUnavailable(isServing bool, now time.Time, timeout time.Duration) bool {
 	if isServing {
 		return o.hasFlapped && o.getPastDuration(now, timeout) >= timeout

@@ -14,8 +14,8 @@ import (
 const (
 	// busyPeriod is how long reporting.BusyInterval applies.
 	busyPeriod = 3 * time.Second
-	// handoverReportCount is the number of steady report intervals within which a shard's next leader is expected to report.
-	handoverReportCount = 5
+	// leaderTransferReportCount is the number of steady report intervals within which a shard's next leader is expected to report.
+	leaderTransferReportCount = 5
 )
 
 // applyReport records the report of a registered node, and returns its response.
@@ -116,7 +116,7 @@ func (c *cluster) recordReport(entry *nodeEntry, report *wire.NodeReport, now ti
 		}
 		entry.servedTerms[route.Shard.ID()], c.hasChanged = route.Term, true
 		if shard.route.Term == route.Term {
-			shard.outage.recordLeader(now, c.getHandoverTimeout())
+			shard.outage.recordLeader(now, c.getLeaderTransferTimeout())
 		}
 		if served.LearnerLag != nil && shard.route.Term == route.Term && shard.route.Shard.Generation == route.Shard.Generation {
 			shard.move.ObserveLag(*served.LearnerLag, route.Term, now)
@@ -130,8 +130,8 @@ func (c *cluster) recordReport(entry *nodeEntry, report *wire.NodeReport, now ti
 	}
 }
 
-func (c *cluster) getHandoverTimeout() time.Duration {
-	return handoverReportCount * c.getSteadyReportInterval()
+func (c *cluster) getLeaderTransferTimeout() time.Duration {
+	return leaderTransferReportCount * c.getSteadyReportInterval()
 }
 
 // removeServedShard also begins an outage, if entry has served shard id in the shard's newest term.

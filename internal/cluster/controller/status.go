@@ -32,12 +32,12 @@ func (c *cluster) isAwaitingReports(now time.Time) bool {
 // getStatus is buildStatus from the last reports alone.
 func (c *cluster) getStatus(now time.Time) *wire.ClusterStatus { return c.buildStatus(nil, now) }
 
-// countUnavailableShards is the count of getStatus without the shards in a handover, and with those whose leaders flap.
-// Two leaders report independently, so the reports show a handover as a period without a leader.
+// countUnavailableShards is the count of getStatus without the shards in a leadership transfer, and with those whose leaders flap.
+// Two leaders report independently, so the reports show a leadership transfer as a period without a leader.
 func (c *cluster) countUnavailableShards(now time.Time) uint64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	count, timeout := uint64(c.shards.countGaps()), c.getHandoverTimeout()
+	count, timeout := uint64(c.shards.countGaps()), c.getLeaderTransferTimeout()
 	for _, shard := range c.shards {
 		if shard.outage.isUnavailable(c.isServing(shard, now), now, timeout) {
 			count++

@@ -10,8 +10,8 @@ import (
 	"github.com/driftproof/driftproof/internal/cluster/reporting"
 )
 
-func TestUnavailableCountOmitsAHandoverUntilItsDeadline(t *testing.T) {
-	const handoverTimeout = handoverReportCount * reporting.SteadyInterval
+func TestUnavailableCountOmitsALeadershipTransferUntilItsDeadline(t *testing.T) {
+	const transferTimeout = leaderTransferReportCount * reporting.SteadyInterval
 	for name, isIncremental := range map[string]bool{"complete reports": false, "incremental reports": true} {
 		t.Run(name, func(t *testing.T) {
 			plan := makePlan(t, 6, 1, 1, 1)
@@ -29,9 +29,9 @@ func TestUnavailableCountOmitsAHandoverUntilItsDeadline(t *testing.T) {
 				return c.countUnavailableShards(startTime.Add(elapsed))
 			}
 			require.Zero(t, countAfterReports(0))
-			require.Zero(t, countAfterReports(handoverTimeout-time.Millisecond))
-			require.EqualValues(t, 1, countAfterReports(handoverTimeout))
-			require.EqualValues(t, len(plan.Shards), c.countUnavailableShards(startTime.Add(2*handoverTimeout)), "no node is live")
+			require.Zero(t, countAfterReports(transferTimeout-time.Millisecond))
+			require.EqualValues(t, 1, countAfterReports(transferTimeout))
+			require.EqualValues(t, len(plan.Shards), c.countUnavailableShards(startTime.Add(2*transferTimeout)), "no node is live")
 		})
 	}
 }
@@ -58,7 +58,7 @@ func TestShardThatLosesEachLeaderAtOnceIsCountedAsUnavailable(t *testing.T) {
 		countEachSecond(t, "L...L...L...L...L...LLLLLLL...L"))
 }
 
-func TestUnavailableCountOmitsShortHandoversAndEndsWithASingleOutage(t *testing.T) {
+func TestUnavailableCountOmitsShortLeadershipTransfersAndEndsWithASingleOutage(t *testing.T) {
 	require.Equal(t,
 		"000000000000000000001110",
 		countEachSecond(t, "L.LL.LL.LLLLLLL........L"))

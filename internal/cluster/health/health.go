@@ -13,16 +13,16 @@ import (
 
 const (
 	// A node is degraded if its delay exceeds delayFactor times its peers', plus delayMargin. The
-	// margin is about what a handoff costs the requests that meet it, so a smaller gain is not worth one.
+	// margin is about what a leadership transfer costs the requests that meet it, so a smaller gain is not worth one.
 	delayFactor = 2
 	delayMargin = 5 * time.Millisecond
 	// wakeupsPerExchange is about how often a sync or a round trip needs a thread to be scheduled.
 	wakeupsPerExchange = 4
 	// confirmationDelay lets the peers report a slowdown that began for all at once. Their windows end at other times.
 	confirmationDelay = 2 * windowDuration
-	// In each confirmationDelay a degraded node hands over the share of its leaderships that equally utilized peers have room for,
-	// and at least minHandoverShare. If load has made it slow, they can then report that they are slow too before they have all of it.
-	minHandoverShare = 0.25
+	// In each confirmationDelay a degraded node transfers the share of its leaderships that equally utilized peers have room for,
+	// and at least minTransferShare. If load has made it slow, they can then report that they are slow too before they have all of it.
+	minTransferShare = 0.25
 	// A degraded node leads nothing, which can hide its fault. It therefore stays degraded
 	// for a while, and each new degradation within maxHoldDuration doubles that time.
 	minHoldDuration = 4 * time.Second
@@ -75,13 +75,13 @@ type Status struct {
 	Delay, PeerDelay time.Duration
 	// Cause is empty unless the node is degraded.
 	Cause Cause
-	// HandoverShare is the part of its shards, from 0 to 1, that the node should not lead.
-	HandoverShare float64
+	// LeaderTransferShare is the part of its shards, from 0 to 1, that the node should not lead.
+	LeaderTransferShare float64
 	// DegradationCount counts the changes from healthy to degraded.
 	DegradationCount uint64
 }
 
-// IsDegraded reports whether the node should hand over its leaderships.
+// IsDegraded reports whether the node should transfer its leaderships.
 func (s Status) IsDegraded() bool { return s.Cause != "" }
 
 // Monitor tracks whether one node is degraded. The zero value is ready for use.
@@ -90,9 +90,9 @@ type Monitor struct {
 	degradationCount uint64
 	// slowAt and normalAt are the last times at which the node measured as slow, and did not.
 	slowAt, normalAt, holdDuration time.Duration
-	// handoverShare is that of Status, and rises next at nextHandoverAt.
-	handoverShare  float64
-	nextHandoverAt time.Duration
+	// transferShare is that of Status, and rises next at nextTransferAt.
+	transferShare  float64
+	nextTransferAt time.Duration
 	// slowPeerCount is the number of peers that were about as slow as status.Delay at slowAt.
 	slowPeerCount int
 }
@@ -124,11 +124,11 @@ func (m *Monitor) Update(sample Sample, now time.Duration) Status {
 	}
 	m.status.PeerDelay, m.status.DegradationCount = current.PeerDelay, m.degradationCount
 	if !m.status.IsDegraded() {
-		m.handoverShare, m.nextHandoverAt = 0, now
-	} else if now >= m.nextHandoverAt {
-		m.handoverShare, m.nextHandoverAt = min(m.handoverShare+max(1-sample.Utilization, minHandoverShare), 1), now+confirmationDelay
+		m.transferShare, m.nextTransferAt = 0, now
+	} else if now >= m.nextTransferAt {
+		m.transferShare, m.nextTransferAt = min(m.transferShare+max(1-sample.Utilization, minTransferShare), 1), now+confirmationDelay
 	}
-	m.status.HandoverShare = m.handoverShare
+	m.status.LeaderTransferShare = m.transferShare
 	return m.status
 }
 

@@ -136,18 +136,18 @@ func TestHoldContinuesWhenFastPeersLeave(t *testing.T) {
 	require.False(t, monitor.Update(makeSample(slow), time.Hour+minHoldDuration).IsDegraded())
 }
 
-func TestBusyNodeHandsOverInStepsUntilThePeersAreAsSlow(t *testing.T) {
+func TestBusyNodeTransfersLeadershipInStepsUntilThePeersAreAsSlow(t *testing.T) {
 	var monitor Monitor
 	slow, now := 100*millisecond, time.Hour
 	update := func(peerDelay time.Duration) float64 {
 		now += confirmationDelay
 		sample := makeSample(slow, peerDelay, peerDelay)
 		sample.Utilization = 0.9
-		return monitor.Update(sample, now).HandoverShare
+		return monitor.Update(sample, now).LeaderTransferShare
 	}
 	require.Equal(t, []float64{0.25, 0.5, 0}, []float64{update(millisecond), update(millisecond), update(slow)})
 	for _, expected := range []float64{0.25, 0.5, 0.75, 1, 1} {
 		require.Equal(t, expected, update(millisecond))
 	}
-	require.EqualValues(t, 1, new(Monitor).Update(makeSample(slow, millisecond, millisecond), now).HandoverShare, "an idle node")
+	require.EqualValues(t, 1, new(Monitor).Update(makeSample(slow, millisecond, millisecond), now).LeaderTransferShare, "an idle node")
 }

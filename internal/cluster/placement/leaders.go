@@ -13,14 +13,14 @@ const maxNodeTransfers = 16
 // findSuccessor returns the voter with the least load among those that can lead and are not leaving the shard, or nil.
 // A degraded one is the last choice.
 func (p *planner) findSuccessor(shard *ShardView) (best *nodeLoad) {
-	handsOver := func(node *nodeLoad) bool { return node.IsDegraded || node.IsDiskFull }
+	shedsLeaders := func(node *nodeLoad) bool { return node.IsDegraded || node.IsDiskFull }
 	for _, node := range shard.members {
 		canLead := node.State == NodeLive && !node.IsClockUnhealthy && node.Mode == wire.NodeMode_NODE_MODE_ACTIVE
 		if !canLead || node.ID == shard.Leader || !shard.Descriptor.FindByNode(node.ID).IsVoter() {
 			continue
 		}
-		if best != nil && handsOver(best) != handsOver(node) {
-			if handsOver(best) {
+		if best != nil && shedsLeaders(best) != shedsLeaders(node) {
+			if shedsLeaders(best) {
 				best = node
 			}
 		} else if best == nil || cmp.Or(cmp.Compare(node.leaderRate, best.leaderRate), cmp.Compare(node.leaderCount, best.leaderCount)) < 0 {

@@ -35,7 +35,7 @@ type NodeView struct {
 	IsClockUnhealthy, IsDiskFull bool
 	// HasMerged is set for Policy.MergeInterval after a merge on the node.
 	HasMerged bool
-	// IsDegraded is set while the node hands over its leaderships by itself, and refuses others.
+	// IsDegraded is set while the node transfers its leaderships by itself, and refuses others.
 	IsDegraded bool
 	// IsCatchingUp is set until each of the node's voters has been current in its present run.
 	IsCatchingUp bool

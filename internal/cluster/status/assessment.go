@@ -104,7 +104,7 @@ func (r *clockRange) describeViolation() string {
 		r.highest.Node.Id, r.lowest.Node.Id, time.Duration(r.boundMilliseconds)*time.Millisecond)
 }
 
-// AssessHealth sets status.Health.State and Summary from the rest of status. A drain and a planned handover are no faults.
+// AssessHealth sets status.Health.State and Summary from the rest of status. A drain and a planned leadership transfer are no faults.
 func AssessHealth(status *wire.ClusterStatus) {
 	var findings []string
 	addFinding := func(count uint64, noun, state string) {

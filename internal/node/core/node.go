@@ -202,7 +202,7 @@ func (n *Node) Run(ctx context.Context) error {
 	return errors.Join(tasks.getFailure(), n.directory.Close())
 }
 
-// Drain hands over the node's leaderships for the rest of its run, without the catalog. It returns when that is done or ctx is.
+// Drain transfers the node's leaderships for the rest of its run, without the catalog. It returns when that is done or ctx is.
 func (n *Node) Drain(ctx context.Context) (err error) {
 	if current := n.current.Load(); current != nil {
 		current.tasks.group.Run(func() { err = current.store.Drain(ctx) })

@@ -42,7 +42,7 @@ func (c *incarnation) callNode(node keyspace.NodeID, request *wire.Request) (*wi
 	return c.node.config.Caller.Call(ctx, address, request)
 }
 
-// probeNode reports a live node until it answers a call. No request would reach it once it has handed over its leaderships.
+// probeNode reports a live node until it answers a call. No request would reach it once it has transferred its leaderships.
 func (c *incarnation) probeNode(node keyspace.NodeID) {
 	defer c.probedNodes.Delete(node)
 	for c.node.config.Runtime.Sleep(c.tasks.ctx, lease.HeartbeatInterval) == nil {

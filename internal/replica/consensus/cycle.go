@@ -41,7 +41,7 @@ func (m *Member) Prepare() {
 // Advance sends messages, appends to the log and applies committed entries.
 func (m *Member) Advance() {
 	if m.leader != nil {
-		m.leader.continueHandoff()
+		m.leader.continueTransfer()
 	}
 	if m.raft.HasReady() {
 		m.handleReady()

@@ -54,15 +54,15 @@ type Conditions struct {
 	SyncedSequence raftlog.Sequence
 	// SyncLatency is the duration of the log's longest recent sync, or of the one in progress.
 	SyncLatency time.Duration
-	// IsDiskStalled is set while one sync takes so long that a handoff would cost less.
+	// IsDiskStalled is set while one sync takes so long that a leadership transfer would cost less.
 	IsDiskStalled bool
 	IsDiskFull    bool
-	// IsDraining asks leaders to hand over, because the node is about to stop.
+	// IsDraining asks leaders to transfer their leaderships, because the node is about to stop.
 	IsDraining bool
-	// IsDegraded asks leaders to hand over to a member that is not, because the node is slower than its peers.
+	// IsDegraded asks leaders to transfer leadership to a member that is not, because the node is slower than its peers.
 	IsDegraded bool
-	// HandoverShare is the part of its shards, from 0 to 1, to which IsDegraded applies so far.
-	HandoverShare float64
+	// LeaderTransferShare is the part of its shards, from 0 to 1, to which IsDegraded applies so far.
+	LeaderTransferShare float64
 	// WaitsForLeases keeps a member silent while leaders may count on promises of the node's previous run (B4).
 	WaitsForLeases bool
 	// Checkpoint is nil unless the catalog holds one from before this run that the disk satisfies.
@@ -82,7 +82,7 @@ type Checkpoint struct {
 type StateMachine interface {
 	// ApplyEntries applies committed entries to the state that was passed to Open.
 	ApplyEntries(entries []*raftpb.Entry)
-	// BeginLeadership and EndLeadership enclose each term as leader. successor is 0 unless the leader handed over.
+	// BeginLeadership and EndLeadership enclose each term as leader. successor is 0 unless the leader transferred leadership.
 	BeginLeadership(leader *Leader)
 	EndLeadership(successor keyspace.NodeID)
 	// RetryCalls follows a change of the leader or of its followers' bindings.
@@ -112,6 +112,6 @@ type Config struct {
 type Counters struct {
 	EntriesProposed atomic.Uint64
 	// Elections counts campaigns that raised the term.
-	Elections atomic.Uint64
-	Handoffs  atomic.Uint64
+	Elections       atomic.Uint64
+	LeaderTransfers atomic.Uint64
 }

@@ -22,10 +22,10 @@ const (
 	PhaseApplying Phase = iota
 	// PhaseFlooring lasts until it has applied its floor (T4).
 	PhaseFlooring
-	// PhaseServing lasts until it hands over.
+	// PhaseServing lasts until it transfers leadership.
 	PhaseServing
-	// PhaseHandoff is final: the leader serves nothing more in its term (T5).
-	PhaseHandoff
+	// PhaseTransfer is final: the leader serves nothing more in its term (T5).
+	PhaseTransfer
 )
 
 // Leader is a member's state for one term as leader.
@@ -40,7 +40,7 @@ type Leader struct {
 	quorumGrant quorumGrant
 	// quorumLostAt is 0 while hasQuorum holds.
 	quorumLostAt time.Duration
-	handoff      handoff
+	transfer     leadershipTransfer
 	// predecessor is the node of the last leader that this member followed, or 0.
 	predecessor keyspace.NodeID
 	// spaceLostAt is 0 unless NeedsFullVoter has found no majority with space.
@@ -64,8 +64,8 @@ func (l *Leader) end() {
 		m.election.campaignAt, m.election.awaitedSyncCount = m.now()+successorTimeout+m.host.RandomDuration(campaignTimeout), syncsPerExchange
 	}
 	var successor keyspace.NodeID
-	if l.handoff.isTransferring {
-		successor = l.handoff.target.Node()
+	if l.transfer.isTransferring {
+		successor = l.transfer.target.Node()
 	}
 	m.machine.EndLeadership(successor)
 }
@@ -124,7 +124,7 @@ func (l *Leader) HasAppliedCommitIndex() bool {
 	return l.member.commitIndex <= l.member.state.AppliedIndex
 }
 
-// Tick runs the leader's timers, and may end the leadership. It returns false while the leader hands over, steps down or drains.
+// Tick runs the leader's timers, and may end the leadership. It returns false while the leader transfers leadership, steps down or drains.
 func (l *Leader) Tick() bool {
 	conditions, now := l.member.host.Conditions(), l.member.now()
 	if l.hasQuorum() {
@@ -135,25 +135,25 @@ func (l *Leader) Tick() bool {
 	if l.spaceLostAt != 0 && l.member.HasQuorumWithSpace(0) {
 		l.spaceLostAt = 0
 	}
-	if now >= l.nextSyncAt && l.Phase != PhaseHandoff {
+	if now >= l.nextSyncAt && l.Phase != PhaseTransfer {
 		l.syncFollowers()
 	}
 	switch {
-	case l.Phase == PhaseHandoff:
-		if now >= l.handoff.deadline+syncsPerExchange*l.member.getMajoritySyncLatency() {
+	case l.Phase == PhaseTransfer:
+		if now >= l.transfer.deadline+syncsPerExchange*l.member.getMajoritySyncLatency() {
 			l.stepDown()
 		}
 	case !conditions.IsClockHealthy():
 		l.checkClock()
 	case l.quorumLostAt != 0 && now-l.quorumLostAt > quorumTimeout+3*conditions.Peers.RoundTrip:
-		l.handOverOrStepDown("it has no majority of live voters whose clocks agree with its own")
+		l.transferOrStepDown("it has no majority of live voters whose clocks agree with its own")
 	case l.member.isDiskStalled():
 		// Without a successor the followers still commit, so merges, repairs and cleanup must continue.
-		return !l.HandOverIfPossible("its disk is stalled")
+		return !l.TransferLeadershipIfPossible("its disk is stalled")
 	case conditions.IsDraining:
-		l.HandOverIfPossible("its node is stopping")
+		l.TransferLeadershipIfPossible("its node is stopping")
 	case conditions.IsDegraded && l.shedLeadership():
-	case conditions.IsDiskFull && l.member.HasQuorumWithSpace(0) && l.tryHandoff(l.chooseSuccessor(false), "its disk is full"):
+	case conditions.IsDiskFull && l.member.HasQuorumWithSpace(0) && l.tryTransfer(l.chooseSuccessor(false), "its disk is full"):
 	default:
 		return true
 	}
@@ -161,8 +161,8 @@ func (l *Leader) Tick() bool {
 }
 
 func (l *Leader) checkClock() {
-	if !l.member.host.Conditions().IsClockHealthy() && l.Phase != PhaseHandoff {
-		l.handOverOrStepDown("the cluster does not accept its clock")
+	if !l.member.host.Conditions().IsClockHealthy() && l.Phase != PhaseTransfer {
+		l.transferOrStepDown("the cluster does not accept its clock")
 	}
 }
 
@@ -178,13 +178,13 @@ func (l *Leader) release() {
 	// safeguard: T5-release-carries-high-water
 	b.raiseFloor(l.HighWater)
 	b.ledTerm, b.releasedTerm = l.Term, max(b.releasedTerm, l.Term)
-	b.sendRelease(l.handoff.isTransferring)
+	b.sendRelease(l.transfer.isTransferring)
 }
 
 // stepDown ends the term. Raft has no call for that, but yields to any message from a later term.
 func (l *Leader) stepDown() {
 	m := l.member
-	l.handoff.isTransferring = false
+	l.transfer.isTransferring = false
 	m.stepRaft(NewRaftMessage(raftpb.MsgAppResp, m.id, m.id, l.Term+1))
 	m.observeRole()
 }

@@ -101,7 +101,7 @@ func (b binding) receiveRelease(from keyspace.NodeID, release *wire.Release) {
 	if from == b.leaderNode && release.Term >= b.term {
 		b.epoch = 0
 	}
-	// safeguard: fix-handoff-election
+	// safeguard: fix-transfer-election
 	if release.HasSuccessor {
 		b.member.election.postponeCampaign() // A second candidate could split the vote.
 	}

@@ -80,10 +80,10 @@ var clusterActions = map[string]func(*testCluster, arguments){
 	"deliver":    func(c *testCluster, _ arguments) { c.deliverPackets() },
 	"wait-until": (*testCluster).waitForStatusField,
 	"change":     (*testCluster).changeMembers,
-	"hand-over": func(c *testCluster, a arguments) {
+	"transfer-leadership": func(c *testCluster, a arguments) {
 		from, to := c.findNode(a[0].Key), c.findNode(a[1].Key)
-		if !from.getLeader().HandOverTo(from.state.Shard.FindByNode(to.id)) {
-			c.printf("%s refuses to hand over to %s", from, to)
+		if !from.getLeader().TransferLeadershipTo(from.state.Shard.FindByNode(to.id)) {
+			c.printf("%s refuses to transfer leadership to %s", from, to)
 		}
 	},
 	"step-clocks-back": func(c *testCluster, _ arguments) { c.wallOrigin -= time.Hour },

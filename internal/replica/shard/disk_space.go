@@ -17,7 +17,7 @@ func (r *Replica) checkSpace() wire.Code {
 	case r.Member.NeedsFullVoter() || !r.config.VersionGate.IsActive(clusterversion.Extended):
 		return wire.Code_CODE_DISK_FULL
 	case r.host.Conditions().IsDiskFull:
-		return wire.Code_CODE_UNAVAILABLE // The leader is about to hand over, and the client repeats the put.
+		return wire.Code_CODE_UNAVAILABLE // The leader is about to transfer leadership, and the client repeats the put.
 	}
 	return wire.Code_CODE_OK
 }

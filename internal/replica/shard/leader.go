@@ -89,8 +89,8 @@ func (r *Replica) tickLeader() {
 		l.reshaper.continueMembershipChange()
 		r.decideMerge()
 		r.measureGroups()
-		l.reshaper.handOverIfNeighbourIsMissing()
-		r.handOverIfOutcomeIsLate()
+		l.reshaper.transferLeadershipIfNeighbourIsMissing()
+		r.transferLeadershipIfOutcomeIsLate()
 	default:
 		r.proposeFloor()
 	}

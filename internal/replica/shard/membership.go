@@ -64,7 +64,7 @@ func (r *reshaper) continueMembershipChange() {
 		return
 	}
 	if current.FindByID(r.member.ID()).Role == wire.Role_ROLE_OUTGOING {
-		r.leader.HandOverIfPossible("it is being replaced")
+		r.leader.TransferLeadershipIfPossible("it is being replaced")
 		return
 	}
 	next := r.cloneForChange()

@@ -163,11 +163,11 @@ func (r *Replica) measureMergeWait() time.Duration {
 	return r.now() - wait.startedAt
 }
 
-// handOverIfOutcomeIsLate runs on a leader. If its shard is locked, its node may be cut off from the right shard's leader, and miss the seal.
-func (r *Replica) handOverIfOutcomeIsLate() {
+// transferLeadershipIfOutcomeIsLate runs on a leader. If its shard is locked, its node may be cut off from the right shard's leader, and miss the seal.
+func (r *Replica) transferLeadershipIfOutcomeIsLate() {
 	isLocked := r.state.Merge != nil && !r.state.Merge.IsFrozen()
 	if isLocked && r.mayProposeReshape() && r.measureMergeWait() >= r.getFreezeTimeout()+minFreezeTimeout {
-		r.leader.HandOverIfPossible("its node has not learned the outcome of a merge")
+		r.leader.TransferLeadershipIfPossible("its node has not learned the outcome of a merge")
 	}
 }
 

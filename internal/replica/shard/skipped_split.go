@@ -52,15 +52,15 @@ func dependsOnSplitOffShard(call *Call) bool {
 	return call.Request.Operation == wire.Operation_OPERATION_CHANGE_REPLICAS || call.Request.Operation == wire.Operation_OPERATION_SPLIT
 }
 
-// handOverIfNeighbourIsMissing covers a leader that skipped a split by a snapshot, and may never get the right half.
+// transferLeadershipIfNeighbourIsMissing covers a leader that skipped a split by a snapshot, and may never get the right half.
 // It can learn neither that this half is established, nor how it decided a merge.
-func (r *reshaper) handOverIfNeighbourIsMissing() {
+func (r *reshaper) transferLeadershipIfNeighbourIsMissing() {
 	awaitsSplit := r.getSplitOffEstablishment() == EstablishmentUnknown && slices.ContainsFunc(r.leader.writes, dependsOnSplitOffShard)
 	merge := r.state.Merge
 	awaitsMerge := merge != nil && !merge.IsFrozen() && r.host.GetEstablishment(merge.Partner.ID()) == EstablishmentUnknown
-	// safeguard: S1-handoff-for-split, S2-handoff-for-merge
+	// safeguard: S1-transfer-for-split, S2-transfer-for-merge
 	if r.leader.isServing() && (awaitsSplit || awaitsMerge) {
-		r.leader.HandOverIfPossible("its node has no replica of the right neighbour that it waits for")
+		r.leader.TransferLeadershipIfPossible("its node has no replica of the right neighbour that it waits for")
 	}
 }
 

@@ -49,7 +49,7 @@ func (r *Replica) submitToLeader(call *Call) {
 func (r *Replica) transferOnRequest(call *Call) {
 	node := keyspace.NodeID(call.Request.AddNodeId)
 	target := r.state.Shard.FindByNode(node)
-	if node == r.config.Node || ((!call.Request.IsOptional || r.Member.HasFastDisk(target)) && r.leader.HandOverTo(target)) {
+	if node == r.config.Node || ((!call.Request.IsOptional || r.Member.HasFastDisk(target)) && r.leader.TransferLeadershipTo(target)) {
 		call.Finish(&wire.Response{Route: r.makeRoute()})
 	} else {
 		call.Finish(wire.Refusef(wire.Code_CODE_CONDITION_FAILED,

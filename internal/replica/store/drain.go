@@ -8,7 +8,7 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// Drain hands over every leadership that another replica can take, and accepts no more. It returns
+// Drain transfers every leadership that another replica can take, and accepts no more. It returns
 // once no shard needs this node to elect a leader or to complete a majority, or with ctx's error.
 func (s *Store) Drain(ctx context.Context) error {
 	s.isDraining.Store(true)

@@ -100,7 +100,7 @@ func (s *Store) measureLoss(peerCount int, now time.Duration) time.Duration {
 }
 
 // ReportFailedCall notes that a call to node, on behalf of a client, got no answer. If two peers of a
-// live node report that, it hands over its leaderships. Without a relay, a client waits for its whole timeout.
+// live node report that, it transfers its leaderships. Without a relay, a client waits for its whole timeout.
 func (s *Store) ReportFailedCall(node keyspace.NodeID) (isAlive bool) {
 	return s.peers.ObserveFailedCall(node, wire.DefaultTimeout, s.config.Clock.Read())
 }

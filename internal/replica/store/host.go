@@ -15,24 +15,24 @@ import (
 
 // This file implements shard.Host on worker.
 
-// diskStallTimeout is how long one sync may take before leaders hand over, if their followers are much faster.
+// diskStallTimeout is how long one sync may take before leaders transfer leadership, if their followers are much faster.
 const diskStallTimeout = time.Second
 
 func (s *Store) readConditions() consensus.Conditions {
 	now := s.config.Clock.Read()
 	// safeguard: R1-record-before-acknowledgement, R4-exempts-silent-peer
 	return consensus.Conditions{
-		Peers:          s.peers.GetView(),
-		WaitsForLeases: now.Monotonic-s.startedAt < lease.Period,
-		Now:            now,
-		SyncedSequence: s.syncer.getAcknowledgedSequence(),
-		SyncLatency:    s.syncer.getLatency(now),
-		IsDiskStalled:  s.syncer.getSyncAge(now) > diskStallTimeout,
-		IsDegraded:     s.health.getStatus().IsDegraded(),
-		HandoverShare:  s.health.getStatus().HandoverShare,
-		IsDraining:     s.isDraining.Load(),
-		IsDiskFull:     s.config.Space.IsFull(),
-		Checkpoint:     s.checkpointer.inherited.Load(),
+		Peers:               s.peers.GetView(),
+		WaitsForLeases:      now.Monotonic-s.startedAt < lease.Period,
+		Now:                 now,
+		SyncedSequence:      s.syncer.getAcknowledgedSequence(),
+		SyncLatency:         s.syncer.getLatency(now),
+		IsDiskStalled:       s.syncer.getSyncAge(now) > diskStallTimeout,
+		IsDegraded:          s.health.getStatus().IsDegraded(),
+		LeaderTransferShare: s.health.getStatus().LeaderTransferShare,
+		IsDraining:          s.isDraining.Load(),
+		IsDiskFull:          s.config.Space.IsFull(),
+		Checkpoint:          s.checkpointer.inherited.Load(),
 	}
 }
 

@@ -27,8 +27,8 @@ type Stats struct {
 	// Elections counts campaigns that raised the term.
 	Elections uint64
 	// Heartbeats counts the frames that only renew ceilings and leases.
-	Heartbeats uint64
-	Handoffs   uint64
+	Heartbeats      uint64
+	LeaderTransfers uint64
 	// PeerTimeouts counts the epochs that ended by silence. Each can cause elections.
 	PeerTimeouts uint64
 	// Requests counts shard operations, and OverloadedRequests those refused for lack of capacity.
@@ -61,7 +61,7 @@ func (s *Store) Stats() Stats {
 	stats := Stats{
 		ReadLatency: c.readLatency.read(), WriteLatency: c.writeLatency.read(), CeilingHeadroom: s.peers.EstimateHeadroom(now), TimeCorrection: now.Correction, Health: s.health.getStatus(),
 		EntriesProposed: c.EntriesProposed.Load(), Elections: c.Elections.Load(),
-		Heartbeats: c.heartbeats.Load(), Handoffs: c.Handoffs.Load(), PeerTimeouts: c.peerTimeouts.Load(),
+		Heartbeats: c.heartbeats.Load(), LeaderTransfers: c.LeaderTransfers.Load(), PeerTimeouts: c.peerTimeouts.Load(),
 		Requests: c.requests.Load(), OverloadedRequests: c.overloadedRequests.Load(),
 		VersionsRemoved: c.versionsRemoved.Load(), LogSyncs: c.logSyncs.Load(), MessagesSent: c.messagesSent.Load(), ValueFilesCleaned: c.valueFilesCleaned.Load(),
 		SnapshotsSent: c.snapshotsSent.Load(), SnapshotsInstalled: c.snapshotsInstalled.Load(), SnapshotBytesSent: c.snapshotBytesSent.Load(),

@@ -47,7 +47,7 @@ func TestSnapshotOfAFrozenReplicaKeepsLaterWrites(t *testing.T) {
 		c.WaitUntil("the lagging node freezes the right shard", func() bool { return f.findState(f.lagging, f.right.ID()).Merge.IsFrozen() })
 		c.Sleep(500 * time.Millisecond)
 		c.GetLink(f.lagging, f.leader).IsCut, c.GetLink(f.leader, f.lagging).IsCut = true, true
-		f.acknowledging.refuseLeaderships() // Otherwise the left leader hands over to it, which completes the merge.
+		f.acknowledging.refuseLeaderships() // Otherwise the left leader transfers leadership to it, which completes the merge.
 		c.Sleep(truncationDelay)
 		require.True(c, f.hasSealed(f.leader))
 		f.lagging.DropsSnapshot = func(descriptor *wire.Descriptor) bool {

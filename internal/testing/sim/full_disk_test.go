@@ -35,7 +35,7 @@ func findMember(node *Node, tenant kvclient.TenantInfo) *wire.Replica {
 	return descriptor.FindByNode(node.id)
 }
 
-func TestLeaderWithAFullDiskHandsOverWithoutRefusingAPut(t *testing.T) {
+func TestLeaderWithAFullDiskTransfersLeadershipWithoutRefusingAPut(t *testing.T) {
 	runScenario(t, Config{}, func(c *Cluster) {
 		client, tenant, full := createTenantWithKey(c)
 		full.SetDiskFull(true)

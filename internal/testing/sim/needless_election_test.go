@@ -50,13 +50,13 @@ func TestPauseOfAllNodesCostsNoElection(t *testing.T) {
 }
 
 // The follower that is not the successor must not campaign, however long the transfer's messages take.
-func TestHandoffCostsOneElection(t *testing.T) {
-	const handoffCount = 12
+func TestLeadershipTransferCostsOneElection(t *testing.T) {
+	const transferCount = 12
 	runScenario(t, Config{NodeCount: 3}, func(c *Cluster) {
 		client := c.NewClient()
 		tenant := client.MustCreateTenant("b")
-		require.Equal(c, uint64(handoffCount), countElections(c, func() {
-			for index := range handoffCount {
+		require.Equal(c, uint64(transferCount), countElections(c, func() {
+			for index := range transferCount {
 				_, leader := c.Locate(tenant.ID, "key")
 				successor := c.Nodes[(leader.index+1+index%2)%len(c.Nodes)]
 				c.GetLink(leader, successor).Delay = 100 * time.Millisecond

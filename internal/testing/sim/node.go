@@ -81,7 +81,7 @@ func (n *Node) Start() {
 	started.Go(func() { started.run(disk, memory) })
 }
 
-// Stop asks the process to hand over its leaderships and shut down, as SIGTERM does. It does not wait.
+// Stop asks the process to transfer its leaderships and shut down, as SIGTERM does. It does not wait.
 func (n *Node) Stop() {
 	if i := n.instance; i != nil {
 		i.isStopping = true

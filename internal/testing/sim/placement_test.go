@@ -20,10 +20,10 @@ var keyShapes = map[string]func(index int) int{
 }
 
 // placementCounts holds totals since the cluster started.
-type placementCounts struct{ shardCount, copyCount, handoffCount uint64 }
+type placementCounts struct{ shardCount, copyCount, transferCount uint64 }
 
 func countPlacement(c *Cluster) placementCounts {
-	counts := placementCounts{shardCount: uint64(len(c.ListRoutes())), handoffCount: countHandoffs(c)}
+	counts := placementCounts{shardCount: uint64(len(c.ListRoutes())), transferCount: countLeaderTransfers(c)}
 	for _, node := range c.Nodes {
 		counts.copyCount += node.instance.components.Store.Stats().SnapshotsInstalled
 	}
@@ -70,7 +70,7 @@ func TestPlacementSettles(t *testing.T) {
 						require.Equal(c, initial.copyCount, final.copyCount, "no node is at risk")
 					}
 					if name == "hot range" {
-						require.Greater(c, final.handoffCount, initial.handoffCount)
+						require.Greater(c, final.transferCount, initial.transferCount)
 					}
 					c.Sleep(time.Second)
 				})

@@ -119,7 +119,7 @@ func (c *Cluster) checkRecovery() {
 	// This write of the catalog also gives every history a durability check.
 	tenant := client.MustCreateTenant("recovery")
 	c.WaitUntil("a new tenant takes a put", func() bool { return client.Write(tenant, "key", Write{}).IsServed() })
-	c.WaitUntilSettled() // ListRoutes omits a shard during a handoff.
+	c.WaitUntilSettled() // ListRoutes omits a shard during a leadership transfer.
 	for _, route := range c.ListRoutes()[1:] {
 		c.waitForSuccess("every shard takes a write", func() error { return client.probeShard(route.Shard) })
 	}

@@ -59,7 +59,7 @@ func (c *Client) changeShard(descriptor *wire.Descriptor, key keyspace.Key, requ
 	return err
 }
 
-// TransferLeader starts a handoff to the voter on target.
+// TransferLeader starts a leadership transfer to the voter on target.
 func (c *Client) TransferLeader(descriptor *wire.Descriptor, target keyspace.NodeID) error {
 	return c.changeShard(descriptor, descriptor.StartKey, &wire.Request{Operation: wire.Operation_OPERATION_TRANSFER_LEADER, AddNodeId: uint64(target)})
 }

@@ -142,7 +142,7 @@ func TestLeaderThatNeverHadTheRightHalfUnlocksItsShard(t *testing.T) {
 		require.NoError(c, f.client.Merge(left, right))
 		require.NoError(c, f.client.TransferLeader(left, f.lagging.id))
 		f.replaceReplica("right", f.findSpare(f.lagging), f.lagging)
-		// The timeout of handOverIfOutcomeIsLate has not expired yet.
+		// The timeout of transferLeadershipIfOutcomeIsLate has not expired yet.
 		_, leader := c.Locate(f.tenant.ID, "left")
 		require.NotEqual(c, f.lagging.id, leader.id, "the node without the right shard still leads the left shard")
 	})

@@ -26,9 +26,9 @@ func measurePuts(c *Cluster, client *Client, tenant kvclient.TenantInfo, duratio
 
 func getHealth(node *Node) health.Status { return node.instance.components.Store.Stats().Health }
 
-func countHandoffs(c *Cluster) (count uint64) {
+func countLeaderTransfers(c *Cluster) (count uint64) {
 	for _, node := range c.Nodes {
-		count += node.instance.components.Store.Stats().Handoffs
+		count += node.instance.components.Store.Stats().LeaderTransfers
 	}
 	return count
 }
@@ -50,7 +50,7 @@ var slowdowns = map[health.Cause]func(*Cluster, *Node){
 	},
 }
 
-func TestSlowNodeHandsOverAndDoesNotFlap(t *testing.T) {
+func TestSlowNodeTransfersLeadershipAndDoesNotFlap(t *testing.T) {
 	for cause, slowDown := range slowdowns {
 		t.Run(string(cause), func(t *testing.T) {
 			runScenario(t, Config{ShardCount: 6, MinLease: lease.MinLease}, func(c *Cluster) {
@@ -58,9 +58,9 @@ func TestSlowNodeHandsOverAndDoesNotFlap(t *testing.T) {
 				measurePuts(c, client, tenant, time.Second)
 				slowDown(c, slow)
 				measurePuts(c, client, tenant, 2*time.Second)
-				handoffCount := slow.instance.components.Store.Stats().Handoffs
+				transferCount := slow.instance.components.Store.Stats().LeaderTransfers
 				require.Less(c, measurePuts(c, client, tenant, 20*time.Second), 20*time.Millisecond)
-				require.Equal(c, handoffCount, slow.instance.components.Store.Stats().Handoffs)
+				require.Equal(c, transferCount, slow.instance.components.Store.Stats().LeaderTransfers)
 				require.Equal(c, cause, getHealth(slow).Cause)
 				require.False(c, slices.ContainsFunc(listOthers(c, slow), func(node *Node) bool { return getHealth(node).IsDegraded() }))
 				c.Heal()
@@ -76,12 +76,12 @@ func TestEquallySlowNodesKeepTheirLeaderships(t *testing.T) {
 			runScenario(t, Config{MinLease: lease.MinLease}, func(c *Cluster) {
 				client, tenant, _ := createTenantWithKey(c)
 				measurePuts(c, client, tenant, 5*time.Second)
-				expectedCount := countHandoffs(c)
+				expectedCount := countLeaderTransfers(c)
 				for _, node := range c.Nodes {
 					slowDown(c, node)
 				}
 				measurePuts(c, client, tenant, 10*time.Second)
-				require.Equal(c, expectedCount, countHandoffs(c))
+				require.Equal(c, expectedCount, countLeaderTransfers(c))
 			})
 		})
 	}
@@ -147,7 +147,7 @@ func TestNodeReachesALeaderAcrossACutLink(t *testing.T) {
 	})
 }
 
-func TestNodeThatAnswersNoCallHandsOverForAsLongAsThatLasts(t *testing.T) {
+func TestNodeThatAnswersNoCallTransfersLeadershipForAsLongAsThatLasts(t *testing.T) {
 	runScenario(t, Config{ShardCount: 6, MinLease: lease.MinLease}, func(c *Cluster) {
 		client, tenant, leader := createTenantWithKey(c)
 		leader.DropsCalls = true
@@ -157,7 +157,7 @@ func TestNodeThatAnswersNoCallHandsOverForAsLongAsThatLasts(t *testing.T) {
 	})
 }
 
-func TestNodeThatAnswersNoCallHandsOverToSlowPeers(t *testing.T) {
+func TestNodeThatAnswersNoCallTransfersLeadershipToSlowPeers(t *testing.T) {
 	runScenario(t, Config{}, func(c *Cluster) {
 		client, tenant, leader := createTenantWithKey(c)
 		for _, node := range c.Nodes {

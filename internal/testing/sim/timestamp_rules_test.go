@@ -18,7 +18,7 @@ import (
 // slowMaintenanceConfig delays watermark entries, which would put the high-water mark in the log, and flushes.
 var slowMaintenanceConfig = Config{Retention: 20 * time.Second, FlushInterval: time.Hour}
 
-// shortStall is a disk stall that keeps an entry pending, and neither exhausts the ceiling nor causes a handoff.
+// shortStall is a disk stall that keeps an entry pending, and neither exhausts the ceiling nor causes a leadership transfer.
 const shortStall = 200 * time.Millisecond
 
 // createTenantWithKey returns a tenant in which "key" has a value, a client that knows its route, and its leader.

@@ -86,7 +86,7 @@ func (o *Operator) StartMerge(ctx context.Context, key keyspace.Key) error {
 	return o.Do(ctx, request).Err()
 }
 
-// StartTransfer asks the leader of the shard that holds key to hand over to target.
+// StartTransfer asks the leader of the shard that holds key to transfer leadership to target.
 func (o *Operator) StartTransfer(ctx context.Context, key keyspace.Key, target keyspace.NodeID) error {
 	request := MakeRequest(wire.Operation_OPERATION_TRANSFER_LEADER, key)
 	request.AddNodeId = uint64(target)

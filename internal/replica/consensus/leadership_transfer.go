@@ -9,10 +9,10 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// handoffTimeout bounds a handoff, apart from its round trips and syncs. Raft would resume leading after a failed transfer; this leader must not (T5).
-const handoffTimeout = time.Second
+// transferTimeout bounds a leadership transfer, apart from its round trips and syncs. Raft would resume leading after a failed transfer; this leader must not (T5).
+const transferTimeout = time.Second
 
-type handoff struct {
+type leadershipTransfer struct {
 	target         *wire.Replica
 	deadline       time.Duration
 	isTransferring bool
@@ -47,68 +47,68 @@ func (l *Leader) chooseSuccessor(isDegraded bool) *wire.Replica {
 	return best
 }
 
-// HandOverTo begins a handoff if the leader serves, and target is an eligible voter that has caught up, on a node that is neither overloaded nor degraded.
-func (l *Leader) HandOverTo(target *wire.Replica) bool {
+// TransferLeadershipTo begins a leadership transfer if the leader serves, and target is an eligible voter that has caught up, on a node that is neither overloaded nor degraded.
+func (l *Leader) TransferLeadershipTo(target *wire.Replica) bool {
 	if peer := l.member.getPeer(target.Node()); l.Phase != PhaseServing || !l.isEligibleSuccessor(target, l.getProgress(target)) ||
 		!l.HasCaughtUp(target) || peer.IsOverloaded || peer.IsDegraded {
 		return false
 	}
-	l.beginHandoff(target, "a transfer was requested")
+	l.beginTransfer(target, "a transfer was requested")
 	return true
 }
 
-// HandOverIfPossible begins a handoff if any voter is eligible.
-func (l *Leader) HandOverIfPossible(reason string) bool {
-	return l.tryHandoff(l.chooseSuccessor(false), reason) || l.tryHandoff(l.chooseSuccessor(true), reason)
+// TransferLeadershipIfPossible begins a leadership transfer if any voter is eligible.
+func (l *Leader) TransferLeadershipIfPossible(reason string) bool {
+	return l.tryTransfer(l.chooseSuccessor(false), reason) || l.tryTransfer(l.chooseSuccessor(true), reason)
 }
 
-// shedLeadership begins a handoff for a degraded node, if the shard is in its Conditions.HandoverShare and the successor has spare capacity.
+// shedLeadership begins a leadership transfer for a degraded node, if the shard is in its Conditions.LeaderTransferShare and the successor has spare capacity.
 // That is optional, so it waits for no slow disk. It spares a merge, whose outcome only this leader may know.
 func (l *Leader) shedLeadership() bool {
 	// Multiples of the golden ratio spread any run of IDs evenly.
 	_, position := math.Modf(float64(l.member.state.Shard.ShardId) * math.Phi)
-	if position >= l.member.host.Conditions().HandoverShare || l.member.state.Merge != nil {
+	if position >= l.member.host.Conditions().LeaderTransferShare || l.member.state.Merge != nil {
 		return false
 	}
 	successor := l.chooseSuccessor(false)
 	return successor != nil && !l.member.getPeer(successor.Node()).IsOverloaded && l.member.HasFastDisk(successor) &&
-		l.tryHandoff(successor, "its node is slower than its peers")
+		l.tryTransfer(successor, "its node is slower than its peers")
 }
 
-func (l *Leader) tryHandoff(successor *wire.Replica, reason string) bool {
+func (l *Leader) tryTransfer(successor *wire.Replica, reason string) bool {
 	if successor != nil {
-		l.beginHandoff(successor, reason)
+		l.beginTransfer(successor, reason)
 	}
 	return successor != nil
 }
 
-func (l *Leader) handOverOrStepDown(reason string) {
-	if !l.HandOverIfPossible(reason) {
+func (l *Leader) transferOrStepDown(reason string) {
+	if !l.TransferLeadershipIfPossible(reason) {
 		l.member.logger.Info("leader steps down", "reason", reason)
 		l.stepDown()
 	}
 }
 
-// beginHandoff stops serving for the rest of the term.
-func (l *Leader) beginHandoff(target *wire.Replica, reason string) {
+// beginTransfer stops serving for the rest of the term.
+func (l *Leader) beginTransfer(target *wire.Replica, reason string) {
 	m := l.member
 	m.logger.Debug("leader hands over", "to_node", target.NodeId, "reason", reason)
-	m.config.Counters.Handoffs.Add(1)
-	deadline := m.now() + handoffTimeout + 3*m.host.Conditions().Peers.RoundTrip
-	l.Phase, l.handoff = PhaseHandoff, handoff{target: target, deadline: deadline}
-	l.continueHandoff()
+	m.config.Counters.LeaderTransfers.Add(1)
+	deadline := m.now() + transferTimeout + 3*m.host.Conditions().Peers.RoundTrip
+	l.Phase, l.transfer = PhaseTransfer, leadershipTransfer{target: target, deadline: deadline}
+	l.continueTransfer()
 }
 
 // isTransferDue holds once the proposed writes are answered. A stalled disk would never answer them.
 func (l *Leader) isTransferDue() bool {
 	m := l.member
-	return l.Phase == PhaseHandoff && !l.handoff.isTransferring && (!m.machine.HasProposals() || m.isDiskStalled())
+	return l.Phase == PhaseTransfer && !l.transfer.isTransferring && (!m.machine.HasProposals() || m.isDiskStalled())
 }
 
-func (l *Leader) continueHandoff() {
+func (l *Leader) continueTransfer() {
 	if l.isTransferDue() {
-		l.handoff.isTransferring = true
+		l.transfer.isTransferring = true
 		l.release()
-		l.member.raft.TransferLeader(l.handoff.target.ReplicaId)
+		l.member.raft.TransferLeader(l.transfer.target.ReplicaId)
 	}
 }
