@@ -8,25 +8,25 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// surveyDelay is how long a status request waits for the controller alone. It exceeds a failover of the catalog,
-// and leaves time for a survey within the default timeout.
-const surveyDelay = 2 * time.Second
+// statusPollDelay is how long a status request waits for the controller alone. It exceeds a failover of the catalog,
+// and leaves time for a poll within the default timeout.
+const statusPollDelay = 2 * time.Second
 
 // Status returns the controller's view of the cluster.
 func (s *Session) Status(ctx context.Context) (*wire.ClusterStatus, error) {
 	return s.getStatus(ctx, &wire.GetStatusRequest{})
 }
 
-// getStatus returns the controller's status or, while shards wait after a restart and the catalog is unavailable, that of a survey.
+// getStatus returns the controller's status or, while shards wait after a restart and the catalog is unavailable, that of a poll.
 func (s *Session) getStatus(ctx context.Context, request *wire.GetStatusRequest) (*wire.ClusterStatus, error) {
 	ctx, cancelTimeout := s.db.router.WithDefaultTimeout(ctx)
 	defer cancelTimeout()
 	ctx, cancel := context.WithCancel(ctx)
-	surveyed, group := &wire.ClusterStatus{}, task.NewGroup(s.db.runtime)
+	polled, group := &wire.ClusterStatus{}, task.NewGroup(s.db.runtime)
 	group.Go(func() {
-		for s.db.runtime.Sleep(ctx, surveyDelay) == nil {
+		for s.db.runtime.Sleep(ctx, statusPollDelay) == nil {
 			response := s.db.router.DoOnAnyNode(ctx, &wire.Request{Operation: wire.Operation_OPERATION_SURVEY_STATUS})
-			if surveyed.UnmarshalVT(response.Value) == nil && surveyed.CatalogUnavailable {
+			if polled.UnmarshalVT(response.Value) == nil && polled.CatalogUnavailable {
 				cancel()
 			}
 		}
@@ -34,8 +34,8 @@ func (s *Session) getStatus(ctx context.Context, request *wire.GetStatusRequest)
 	response, err := s.db.router.Control(ctx, &wire.ControlRequest{Operation: &wire.ControlRequest_GetStatus{GetStatus: request}})
 	cancel()
 	group.Wait()
-	if err != nil && surveyed.CatalogUnavailable {
-		return surveyed, nil
+	if err != nil && polled.CatalogUnavailable {
+		return polled, nil
 	}
 	return response.GetStatus(), err
 }

@@ -8,4 +8,4 @@
 
 **Fix.** The ID must match only within one shard. A node cannot hold overlapping replicas, so one with the earlier shard has never had the member, and cannot have destroyed it.
 
-**Test.** `TestSurveyCountsAMemberThatHasMissedAMergeAndASplit`. The seed passes with this change alone.
+**Test.** `TestPollCountsAMemberThatHasMissedAMergeAndASplit`. The seed passes with this change alone.

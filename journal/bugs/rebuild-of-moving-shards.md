@@ -14,7 +14,7 @@ In the simulator, `--accept-data-loss` replaced a healthy shard, and sent `Commi
 If a node has joined since the attempt began, it fails with `unavailable` instead, and the client starts a new one.
 
 **Tests.** `TestRebuildDoesNotCommitTheLogOfAShardThatMovesBetweenAnswers`, `TestRebuildDoesNotReplaceAShardThatMovesToJoiningNodes`,
-`TestPlanReportsALostCatalogOnlyAfterTwoCompleteSurveys` and `TestNewTombstoneDoesNotConfirmASpanWithoutReplicas`.
+`TestPlanReportsALostCatalogOnlyAfterTwoCompletePolls` and `TestNewTombstoneDoesNotConfirmASpanWithoutReplicas`.
 
 **Without the fix,** the third test fails, for the second survey and for the check of joined nodes alone. The fourth fails if tombstones are not compared.
 

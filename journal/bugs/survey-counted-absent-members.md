@@ -12,6 +12,6 @@ every member on a node that answered, whether or not it had the replica. The con
 A declaration also uses the newer descriptors of the node's directory. A rebuild refuses to replace a shard that lists a silent, unnamed node, and runs the controller's check before it declares anything.
 
 **Tests.** `TestRebuildDoesNotCountADisplacedNode` and `TestRebuildDoesNotCountADecommissionedNode` in `internal/sim`.
-`TestSurveyCountsOnlyMembersThatAreHeld` and `TestSurveyUsesANewerDescriptorOfTheDirectory` in `internal/controller`.
+`TestPollCountsOnlyMembersThatAreHeld` and `TestPollUsesANewerDescriptorOfTheDirectory` in `internal/controller`.
 
 **Cost.** A declaration is refused while a needed member is installing a snapshot. A rebuild waits up to 5 s for an unavailable catalog before it declares the nodes lost.

@@ -5,7 +5,7 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// InspectionPager divides a node's answers to surveys into pages.
+// InspectionPager divides a node's answers to polls into pages.
 type InspectionPager struct {
 	pager wire.ReplicaPager[inspectedReplica]
 }
@@ -15,7 +15,7 @@ type inspectedReplica struct {
 	isServing bool
 }
 
-// AddStoreState completes a node's answer to a survey, with the page of replicas at cursor.
+// AddStoreState completes a node's answer to a poll, with the page of replicas at cursor.
 func (p *InspectionPager) AddStoreState(report *wire.NodeReport, store Store, cursor *wire.ReplicaCursor, drawID func() uint64) (err error) {
 	offset, isHealthy := store.ClockStatus()
 	replicas := store.ListReplicas()

@@ -54,8 +54,8 @@ type cluster struct {
 	busyUntil time.Time
 	// safePoint is committed, or nil.
 	safePoint *wire.SafePoint
-	// lossEvidence is nil except in a Survey.
-	lossEvidence *lossEvidence
+	// lossState is nil except in a StatusPoll.
+	lossState *lossState
 }
 
 type nodeEntry struct {

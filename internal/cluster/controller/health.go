@@ -19,7 +19,7 @@ const (
 	maxListedShards = 10
 )
 
-func describeNodeHealth(entry *nodeEntry, found *evidence, now time.Time) *wire.NodeHealth {
+func describeNodeHealth(entry *nodeEntry, found *replicationPoll, now time.Time) *wire.NodeHealth {
 	metrics := entry.report.GetMetrics()
 	if metrics == nil || !entry.isLive(now) {
 		return nil
@@ -45,7 +45,7 @@ func (c *cluster) summarizeNodes(now time.Time) status.Summary {
 }
 
 // listNotableShards returns the first unavailable shards, and the serving ones with the highest request rates.
-func (c *cluster) listNotableShards(found *evidence, now time.Time) (unavailable, hot []*wire.ShardSummary, transferCount uint64) {
+func (c *cluster) listNotableShards(found *replicationPoll, now time.Time) (unavailable, hot []*wire.ShardSummary, transferCount uint64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	var active []*shardEntry
@@ -95,7 +95,7 @@ func (s *termState) summarizeNodes(now time.Time) status.Summary {
 }
 
 func (s *termState) getStatus(ctx context.Context, includesHistory bool) (*wire.ClusterStatus, error) {
-	found, err := s.awaitEvidence(ctx)
+	found, err := s.awaitReplicationPoll(ctx)
 	if err != nil {
 		return nil, err
 	}

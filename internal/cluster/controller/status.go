@@ -48,7 +48,7 @@ func (c *cluster) countUnavailableShards(now time.Time) uint64 {
 
 // buildStatus counts a shard as unavailable, and a replica as missing, unless found shows otherwise.
 // A gap in the directory is at least one unavailable shard.
-func (c *cluster) buildStatus(found *evidence, now time.Time) *wire.ClusterStatus {
+func (c *cluster) buildStatus(found *replicationPoll, now time.Time) *wire.ClusterStatus {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	status := &wire.ClusterStatus{ClusterId: c.id, ShardCount: uint64(len(c.shards) - 1), SafePoint: c.safePoint.GetTimestamp()}
@@ -84,7 +84,7 @@ func (c *cluster) buildStatus(found *evidence, now time.Time) *wire.ClusterStatu
 
 // isUnderReplicated reports whether a voter does not count, two cannot reach each other, or the shard will keep too few.
 // A dead replica counts against the shard until it is removed: before that, another may still need a majority of the old configuration.
-func (c *cluster) isUnderReplicated(shard *shardEntry, found *evidence, now time.Time) bool {
+func (c *cluster) isUnderReplicated(shard *shardEntry, found *replicationPoll, now time.Time) bool {
 	descriptor, lastingCount := cmp.Or(found.getLeaderView(shard).GetRoute().GetShard(), shard.route.Shard), 0
 	for _, replica := range descriptor.Replicas {
 		switch {

@@ -25,7 +25,7 @@ const (
 type termState struct {
 	config      Config
 	term        uint64
-	evidence    evidenceCollector
+	poller      replicationPoller
 	catalog     *catalog.Catalog
 	cluster     *cluster
 	placer      placer

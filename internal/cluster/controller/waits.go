@@ -55,7 +55,7 @@ func (c *cluster) newLossCheck(now time.Time) func(keyspace.NodeID) string {
 	for _, shard := range c.shards {
 		descriptor := shard.route.Shard
 		isLive := func(replica *wire.Replica) bool {
-			return c.nodesByID[replica.Node()].isLive(now) && c.lossEvidence.canCount(descriptor, replica)
+			return c.nodesByID[replica.Node()].isLive(now) && c.lossState.canCount(descriptor, replica)
 		}
 		for _, replica := range descriptor.Replicas {
 			if replica.IsVoter() && !descriptor.HasQuorum(isLive) {
@@ -63,7 +63,7 @@ func (c *cluster) newLossCheck(now time.Time) func(keyspace.NodeID) string {
 			}
 		}
 	}
-	hasGaps := c.shards.countGaps() > 0 || (c.lossEvidence != nil && c.lossEvidence.hasGaps)
+	hasGaps := c.shards.countGaps() > 0 || (c.lossState != nil && c.lossState.hasGaps)
 	return func(id keyspace.NodeID) string {
 		switch {
 		case c.nodesByID[id].isLive(now):

@@ -36,8 +36,8 @@ func makeRestartReports(plan *wire.BootstrapPlan, missingIDs ...uint64) []*wire.
 	return reports
 }
 
-func makeSurvey(plan *wire.BootstrapPlan, missingIDs ...uint64) *Survey {
-	return NewSurvey(plan.ClusterId, plan.Nodes, makeRestartReports(plan, missingIDs...), startTime)
+func makeStatusPoll(plan *wire.BootstrapPlan, missingIDs ...uint64) *StatusPoll {
+	return NewStatusPoll(plan.ClusterId, plan.Nodes, makeRestartReports(plan, missingIDs...), startTime)
 }
 
 func listShardsOn(plan *wire.BootstrapPlan, nodeID uint64) (ids []uint64) {
@@ -60,9 +60,9 @@ func TestStatusOf600NodesNamesTheWaitingShardsAndTheCommand(t *testing.T) {
 		require.Equal(t, fmt.Sprint("driftproof cluster declare-lost ", id), wait.Command)
 	}
 	catalogNode, dataNode := plan.Shards[0].Replicas[0].NodeId, plan.Shards[1].Replicas[0].NodeId
-	requireWait(makeSurvey(plan, catalogNode).GetStatus(), catalogNode)
+	requireWait(makeStatusPoll(plan, catalogNode).GetStatus(), catalogNode)
 
-	require.Nil(t, makeSurvey(plan, dataNode).GetStatus(), "the catalog is available")
+	require.Nil(t, makeStatusPoll(plan, dataNode).GetStatus(), "the catalog is available")
 	c := loadPlan(plan, 1)
 	sendReports(t, c, startTime, slices.Delete(makeRestartReports(plan, dataNode), int(dataNode-1), int(dataNode))...)
 	requireWait(c.getStatus(startTime), dataNode)
@@ -74,17 +74,17 @@ func TestNodeThatAShardNeedsCannotBeDeclaredLost(t *testing.T) {
 	for _, replica := range plan.Shards[1].Replicas {
 		ids = append(ids, replica.NodeId)
 	}
-	require.NoError(t, makeSurvey(plan, ids[0]).CheckLoss(ids[:1]))
-	require.ErrorContains(t, makeSurvey(plan, ids[0]).CheckLoss(ids[:2]), "because it answers")
-	require.ErrorContains(t, makeSurvey(plan, ids[0]).CheckLoss([]uint64{7}), "no node has ID 7")
-	require.ErrorContains(t, makeSurvey(plan, ids[:2]...).CheckLoss(ids[:1]), "no majority of shard 2")
-	for _, wait := range makeSurvey(plan, ids[:2]...).GetStatus().RecoveryWaits {
+	require.NoError(t, makeStatusPoll(plan, ids[0]).CheckLoss(ids[:1]))
+	require.ErrorContains(t, makeStatusPoll(plan, ids[0]).CheckLoss(ids[:2]), "because it answers")
+	require.ErrorContains(t, makeStatusPoll(plan, ids[0]).CheckLoss([]uint64{7}), "no node has ID 7")
+	require.ErrorContains(t, makeStatusPoll(plan, ids[:2]...).CheckLoss(ids[:1]), "no majority of shard 2")
+	for _, wait := range makeStatusPoll(plan, ids[:2]...).GetStatus().RecoveryWaits {
 		require.Contains(t, wait.Remedy, "no majority of shard 2")
 		require.Empty(t, wait.Command)
 	}
 
 	plan.Shards[1].Replicas = plan.Shards[1].Replicas[:1]
-	require.ErrorContains(t, makeSurvey(plan, ids[0]).CheckLoss(ids[:1]), "no node that answers has a replica")
+	require.ErrorContains(t, makeStatusPoll(plan, ids[0]).CheckLoss(ids[:1]), "no node that answers has a replica")
 }
 
 func TestWaitForARunningNodeOffersNoDeclaration(t *testing.T) {
@@ -94,7 +94,7 @@ func TestWaitForARunningNodeOffersNoDeclaration(t *testing.T) {
 			{Node: plan.Nodes[0], Unconfirmed: plan.Shards, WaitingReplicas: []*wire.WaitingReplica{{ShardId: 1, AwaitedNodeId: awaited}}},
 			{Node: plan.Nodes[1]},
 		}
-		wait := NewSurvey(plan.ClusterId, plan.Nodes, reports, startTime).GetStatus().RecoveryWaits[0]
+		wait := NewStatusPoll(plan.ClusterId, plan.Nodes, reports, startTime).GetStatus().RecoveryWaits[0]
 		require.Contains(t, wait.Remedy, expected)
 		require.Empty(t, wait.Command)
 	}

@@ -19,8 +19,8 @@ const (
 	maxListedAddresses = 8
 )
 
-// survey is one round of exchanges with every node that this one can find.
-type survey struct {
+// nodePoll is one round of exchanges with every node that this one can find.
+type nodePoll struct {
 	// nodes holds the uninitialized nodes that answered, this one included, by address.
 	nodes []*wire.Node
 	// silentSeeds are the seeds that did not answer.
@@ -39,7 +39,7 @@ type survey struct {
 // It waits for the nodes until ctx is done. Discover must be running.
 //
 // Two concurrent calls on different nodes never put one node in two plans: each announces that it is initializing
-// before it surveys, and commits only after a survey without a competitor. The common node stores the earlier caller before
+// before it polls, and commits only after a poll without a competitor. The common node stores the earlier caller before
 // that commits, and names it to the later one, which must reach it. Of two competitors, the one with the higher disk token aborts.
 func (m *Manager) Init(ctx context.Context, request *wire.InitRequest) (*wire.BootstrapPlan, error) {
 	// A plan for this node alone checks the arguments before any wait.
@@ -125,20 +125,20 @@ func refuseConcurrentInit(address string) error {
 	return wire.Errorf(wire.Code_CODE_CONDITION_FAILED, "another init is in progress on the node at %s", address)
 }
 
-// awaitNodes surveys until nodeCount nodes and a majority of the seeds answer or, for 0, until all seeds answer and the set is stable.
+// awaitNodes polls until nodeCount nodes and a majority of the seeds answer or, for 0, until all seeds answer and the set is stable.
 // Two majorities of one list of seeds intersect, so a partition cannot hide the cluster that an earlier call has created.
 func (m *Manager) awaitNodes(ctx context.Context, nodeCount int) ([]*wire.Node, error) {
 	runtime := m.config.Runtime
 	var seeds addressSet
 	seeds.add(m.config.Seeds...)
-	var previous survey
+	var previous nodePoll
 	var stableSince time.Time
 	for {
-		current, err := m.runSurvey(ctx)
+		current, err := m.pollNodes(ctx)
 		if err != nil {
 			return nil, err
 		}
-		if ctx.Err() != nil { // The survey was cut short.
+		if ctx.Err() != nil { // The poll was cut short.
 			return nil, previous.describeTimeout(nodeCount)
 		}
 		if !slices.EqualFunc(current.nodes, previous.nodes, func(a, b *wire.Node) bool { return a.DiskToken == b.DiskToken }) {
@@ -161,10 +161,10 @@ func (m *Manager) awaitNodes(ctx context.Context, nodeCount int) ([]*wire.Node, 
 	}
 }
 
-// runSurvey exchanges with the seeds, the contacts, and transitively with theirs. It fails if any is initialized.
-func (m *Manager) runSurvey(ctx context.Context) (survey, error) {
+// pollNodes exchanges with the seeds, the contacts, and transitively with theirs. It fails if any is initialized.
+func (m *Manager) pollNodes(ctx context.Context) (nodePoll, error) {
 	self := m.DescribeSelf()
-	result := survey{nodes: []*wire.Node{self}}
+	result := nodePoll{nodes: []*wire.Node{self}}
 	visited := addressSet{self.Address}
 	var pending addressSet
 	m.mutex.Lock()
@@ -188,13 +188,13 @@ func (m *Manager) runSurvey(ctx context.Context) (survey, error) {
 					result.silentSeeds = append(result.silentSeeds, answer.address)
 				}
 			case peer.ClusterId != "":
-				return survey{}, refuseSecondInit(peer.Sender.Address, peer.ClusterId)
+				return nodePoll{}, refuseSecondInit(peer.Sender.Address, peer.ClusterId)
 			case peer.Sender.Address != answer.address:
 				// A node counts only if it answers at the address that it advertises.
 				pending.add(peer.Sender.Address)
 			default:
 				if err := result.addNode(peer); err != nil {
-					return survey{}, err
+					return nodePoll{}, err
 				}
 				pending.add(slices.Concat(peer.Contacts, peer.Initiators)...)
 				result.silentInitiators.add(peer.Initiators...)
@@ -209,7 +209,7 @@ func (m *Manager) runSurvey(ctx context.Context) (survey, error) {
 	return result, m.checkUninitialized()
 }
 
-func (s *survey) addNode(peer *wire.Announcement) error {
+func (s *nodePoll) addNode(peer *wire.Announcement) error {
 	node := peer.Sender
 	if duplicate := findByToken(s.nodes, node.DiskToken); duplicate != nil {
 		return wire.Errorf(wire.Code_CODE_INVALID_ARGUMENT,
@@ -225,7 +225,7 @@ func (s *survey) addNode(peer *wire.Announcement) error {
 	return nil
 }
 
-func (s *survey) describeTimeout(nodeCount int) error {
+func (s *nodePoll) describeTimeout(nodeCount int) error {
 	message := fmt.Sprintf("timed out with %d uninitialized nodes at %s", len(s.nodes), formatAddresses(collectAddresses(s.nodes)))
 	if nodeCount > 0 {
 		message += fmt.Sprintf(", expected %d", nodeCount)

@@ -24,7 +24,7 @@ func hasRebuiltKeys(shard *wire.Descriptor) bool {
 // getAttemptedPlan returns the shards that earlier attempts for NamedIDs have recorded, with their highest floor.
 func (r *Rebuild) getAttemptedPlan() *wire.RebuildResult {
 	attempted, shardsByID := &wire.RebuildResult{}, map[uint64]*wire.RebuiltShard{}
-	for _, record := range r.survey.attemptedPlans {
+	for _, record := range r.poll.attemptedPlans {
 		if slices.Equal(record.NamedNodeIds, r.NamedIDs) {
 			attempted.Floor = max(attempted.Floor, record.Summary.GetFloor())
 			for _, shard := range record.Summary.GetShards() {
@@ -40,7 +40,7 @@ func (r *Rebuild) getAttemptedPlan() *wire.RebuildResult {
 
 // isCommandRecorded reports whether an earlier attempt with CommandID has recorded shards.
 func (r *Rebuild) isCommandRecorded() bool {
-	return r.CommandID != 0 && slices.ContainsFunc(r.survey.attemptedPlans, func(record *wire.AttemptedPlan) bool { return record.CommandId == r.CommandID })
+	return r.CommandID != 0 && slices.ContainsFunc(r.poll.attemptedPlans, func(record *wire.AttemptedPlan) bool { return record.CommandId == r.CommandID })
 }
 
 func (r *Rebuild) recordAttemptedPlan(ctx context.Context, plan *wire.RebuildResult) error {
@@ -52,7 +52,7 @@ func (r *Rebuild) recordAttemptedPlan(ctx context.Context, plan *wire.RebuildRes
 // addEarlierShards returns plan together with the shards that earlier attempts have created.
 func (r *Rebuild) addEarlierShards(plan *wire.RebuildResult) *wire.RebuildResult {
 	attempted, startKeys := r.getAttemptedPlan(), map[uint64][]byte{}
-	for _, replica := range r.survey.replicas {
+	for _, replica := range r.poll.replicas {
 		startKeys[replica.Shard.ShardId] = replica.Shard.StartKey
 	}
 	for _, shard := range attempted.Shards {
@@ -62,12 +62,12 @@ func (r *Rebuild) addEarlierShards(plan *wire.RebuildResult) *wire.RebuildResult
 		}
 	}
 	slices.SortStableFunc(plan.Shards, func(a, b *wire.RebuiltShard) int { return bytes.Compare(a.Shard.StartKey, b.Shard.StartKey) })
-	plan.EarlierShardIds = r.survey.listUnrecordedShardIDs(attempted.Shards)
+	plan.EarlierShardIds = r.poll.listUnrecordedShardIDs(attempted.Shards)
 	return plan
 }
 
 // listUnrecordedShardIDs returns the shards with rebuilt keys whose loss no single element of recorded describes, in ascending order.
-func (s *survey) listUnrecordedShardIDs(recorded []*wire.RebuiltShard) (ids []uint64) {
+func (s *inventoryPoll) listUnrecordedShardIDs(recorded []*wire.RebuiltShard) (ids []uint64) {
 	endKeys := map[uint64][]byte{}
 	for _, shard := range recorded {
 		// The stamp of a survivor that was itself rebuilt does not cover the earlier loss.

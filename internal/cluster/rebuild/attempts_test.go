@@ -32,9 +32,9 @@ func TestResultNamesEachRebuiltShardThatTheRecordDoesNotDescribe(t *testing.T) {
 		"rebuilt twice": {[]*wire.ReplicaProgress{left, right}, rebuiltGeneration - 1, 2, []uint64{10, 11}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			attempt, survivor := &Rebuild{NamedIDs: []uint64{2, 3}, survey: newSurvey(nil)}, makeReplica(2, test.survivorGeneration, "a", "c")
+			attempt, survivor := &Rebuild{NamedIDs: []uint64{2, 3}, poll: newInventoryPoll(nil)}, makeReplica(2, test.survivorGeneration, "a", "c")
 			recorded := &wire.RebuildResult{Shards: []*wire.RebuiltShard{{Shard: left.Shard, Survivor: survivor}, {Shard: right.Shard, Survivor: survivor}}}
-			attempt.survey.addInventory(1, &wire.ReplicaInventory{
+			attempt.poll.addInventory(1, &wire.ReplicaInventory{
 				Replicas: test.replicas, AttemptedPlan: &wire.AttemptedPlan{NamedNodeIds: attempt.NamedIDs, Summary: SummarizePlan(recorded)},
 			})
 			result := attempt.addEarlierShards(&wire.RebuildResult{})

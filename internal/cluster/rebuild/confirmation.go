@@ -1,8 +1,8 @@
 package rebuild
 
-// Nodes answer a survey at different moments. One may list a new voter whose node answered before it had the replica,
+// Nodes answer a poll at different moments. One may list a new voter whose node answered before it had the replica,
 // so a healthy shard can appear to have no majority, or no replica. Generations and tombstones only rise: if two
-// consecutive surveys show the same ones for a span, all nodes had them at one moment between the two.
+// consecutive polls show the same ones for a span, all nodes had them at one moment between the two.
 
 import (
 	"slices"
@@ -23,7 +23,7 @@ func getReplicaVersion(replica *wire.ReplicaProgress) replicaVersion {
 }
 
 // isConfirmedBy reports whether previous has the same replicas in s.spansWithoutMajority. previous is nil, or ended before s began.
-func (s *survey) isConfirmedBy(previous *survey) bool {
+func (s *inventoryPoll) isConfirmedBy(previous *inventoryPoll) bool {
 	if len(s.spansWithoutMajority) == 0 {
 		// A new voter whose node has answered too early appears to await a snapshot.
 		return s.awaitingSnapshot == nil || previous != nil
@@ -41,7 +41,7 @@ func (s *survey) isConfirmedBy(previous *survey) bool {
 }
 
 // hasUnmatchedReplica reports whether one of replicas overlaps s.spansWithoutMajority, and others lacks its version.
-func (s *survey) hasUnmatchedReplica(replicas, others []*wire.ReplicaProgress) bool {
+func (s *inventoryPoll) hasUnmatchedReplica(replicas, others []*wire.ReplicaProgress) bool {
 	versions := make(map[replicaVersion]bool, len(others))
 	for _, other := range others {
 		versions[getReplicaVersion(other)] = true

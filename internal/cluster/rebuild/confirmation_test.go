@@ -17,7 +17,7 @@ func makeCatalogReplica(generation, voterID uint64) []*wire.ReplicaProgress {
 	}}}
 }
 
-func TestPlanReportsALostCatalogOnlyAfterTwoCompleteSurveys(t *testing.T) {
+func TestPlanReportsALostCatalogOnlyAfterTwoCompletePolls(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		inventories   [][]*wire.ReplicaProgress
 		activeNodes   []*wire.Node
@@ -53,7 +53,7 @@ func TestPlanReportsALostCatalogOnlyAfterTwoCompleteSurveys(t *testing.T) {
 }
 
 func TestNewTombstoneDoesNotConfirmASpanWithoutReplicas(t *testing.T) {
-	previous, current := newSurvey(nil), newSurvey(nil)
+	previous, current := newInventoryPoll(nil), newInventoryPoll(nil)
 	inventory := &wire.ReplicaInventory{Excluded: []*wire.ExcludedReplicas{{ShardId: 1, EndReplicaId: 3}}}
 	current.addInventory(1, inventory)
 	_, _, err := current.planShards(1)

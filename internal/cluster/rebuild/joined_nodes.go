@@ -1,6 +1,6 @@
 package rebuild
 
-// A node that joins during an attempt is not surveyed, so the replicas that move to it appear lost.
+// A node that joins during an attempt is not polled, so the replicas that move to it appear lost.
 // The attempt then fails with CODE_UNAVAILABLE, and the next one includes the node.
 
 import (
@@ -10,7 +10,7 @@ import (
 )
 
 // checkJoinedNodes looks for such a node in the address book, and in the descriptors of answers.
-func (r *Rebuild) checkJoinedNodes(answers *survey) error {
+func (r *Rebuild) checkJoinedNodes(answers *inventoryPoll) error {
 	if r.ListActiveNodes != nil {
 		knownIDs := r.listKnownIDs()
 		for _, node := range r.ListActiveNodes() {

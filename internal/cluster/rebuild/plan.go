@@ -61,8 +61,8 @@ func listSegments(replicas []*wire.ReplicaProgress) (segments []segment) {
 	return segments
 }
 
-// survey is what all nodes but the lost ones have answered.
-type survey struct {
+// inventoryPoll is what all nodes but the lost ones have answered.
+type inventoryPoll struct {
 	// inactiveIDs are those of Rebuild.
 	inactiveIDs []uint64
 	replicas    []*wire.ReplicaProgress
@@ -84,11 +84,11 @@ type survey struct {
 
 type nodeShard struct{ node, shard uint64 }
 
-func newSurvey(inactiveIDs []uint64) *survey {
-	return &survey{inactiveIDs: inactiveIDs, held: wire.HeldDescriptors{}, excluded: map[nodeShard]uint64{}, shownPlans: map[uint64]*wire.ShownPlan{}}
+func newInventoryPoll(inactiveIDs []uint64) *inventoryPoll {
+	return &inventoryPoll{inactiveIDs: inactiveIDs, held: wire.HeldDescriptors{}, excluded: map[nodeShard]uint64{}, shownPlans: map[uint64]*wire.ShownPlan{}}
 }
 
-func (s *survey) addInventory(node uint64, inventory *wire.ReplicaInventory) {
+func (s *inventoryPoll) addInventory(node uint64, inventory *wire.ReplicaInventory) {
 	s.held[node] = slices.Grow(s.held[node], len(inventory.Replicas))
 	for _, replica := range inventory.Replicas {
 		if !replica.IsRemainder {
@@ -108,12 +108,12 @@ func (s *survey) addInventory(node uint64, inventory *wire.ReplicaInventory) {
 	}
 }
 
-func (s *survey) isExcluded(shard *wire.Descriptor, member *wire.Replica) bool {
+func (s *inventoryPoll) isExcluded(shard *wire.Descriptor, member *wire.Replica) bool {
 	return member.ReplicaId < s.excluded[nodeShard{member.NodeId, shard.ShardId}]
 }
 
 // findHeld returns the descriptor under which member's node holds it, or nil if it has not answered, or the replica cannot vote.
-func (s *survey) findHeld(shard *wire.Descriptor, member *wire.Replica) *wire.Descriptor {
+func (s *inventoryPoll) findHeld(shard *wire.Descriptor, member *wire.Replica) *wire.Descriptor {
 	if s.isExcluded(shard, member) {
 		return nil
 	}
@@ -122,7 +122,7 @@ func (s *survey) findHeld(shard *wire.Descriptor, member *wire.Replica) *wire.De
 
 // hasMajority counts the members that their nodes hold with keys of span. One that is still part of the shard
 // from which descriptor's has split counts only if canSplit reports that it can catch up with that.
-func (s *survey) hasMajority(descriptor *wire.Descriptor, span keyspace.Span, canSplit func(parent *wire.Descriptor, node uint64) bool) bool {
+func (s *inventoryPoll) hasMajority(descriptor *wire.Descriptor, span keyspace.Span, canSplit func(parent *wire.Descriptor, node uint64) bool) bool {
 	return descriptor.HasQuorum(func(member *wire.Replica) bool {
 		held := s.findHeld(descriptor, member)
 		// safeguard: S8-removed-member
@@ -133,7 +133,7 @@ func (s *survey) hasMajority(descriptor *wire.Descriptor, span keyspace.Span, ca
 // findSnapshotReceiver returns a voter that has missed the split that created newest's shard, if such voters complete
 // its majority, also after a logged change of members. Any replica sends them a snapshot, without a leader.
 // An outdated replica on their nodes delays that only until its own keys have a majority, or are rebuilt.
-func (s *survey) findSnapshotReceiver(newest *wire.ReplicaProgress, span keyspace.Span) (receiver *wire.ReplicaProgress) {
+func (s *inventoryPoll) findSnapshotReceiver(newest *wire.ReplicaProgress, span keyspace.Span) (receiver *wire.ReplicaProgress) {
 	if newest == nil || newest.IsRemainder || !bytes.Equal(newest.Shard.StartKey, span.Start) || !bytes.Equal(newest.Shard.EndKey, span.End) {
 		return nil
 	}
@@ -161,7 +161,7 @@ func (s *survey) findSnapshotReceiver(newest *wire.ReplicaProgress, span keyspac
 }
 
 // checkInactiveMembers refuses to give up a shard while a node that may return to it is neither running nor named as lost.
-func (s *survey) checkInactiveMembers(survivor *wire.ReplicaProgress) error {
+func (s *inventoryPoll) checkInactiveMembers(survivor *wire.ReplicaProgress) error {
 	for _, member := range slices.Concat(survivor.GetShard().GetReplicas(), survivor.GetLoggedShard().GetReplicas()) {
 		if slices.Contains(s.inactiveIDs, member.NodeId) {
 			return wire.Errorf(wire.Code_CODE_CONDITION_FAILED,
@@ -174,7 +174,7 @@ func (s *survey) checkInactiveMembers(survivor *wire.ReplicaProgress) error {
 // planShards returns a shard for each span whose newest descriptor has no majority. spareNode takes the spans that no
 // replica holds. lagging, if not nil, must first catch up with a shard that has a majority: it has missed a split, or has
 // logged a change of members that would end that majority.
-func (s *survey) planShards(spareNode uint64) (shards []*wire.RebuiltShard, lagging *wire.ReplicaProgress, err error) {
+func (s *inventoryPoll) planShards(spareNode uint64) (shards []*wire.RebuiltShard, lagging *wire.ReplicaProgress, err error) {
 	// A shard precedes those that have split from it, so hasMajority has its entry before they need it.
 	hasMajority := map[uint64]bool{}
 	s.hasMajorityByShardID, s.spansWithoutMajority, s.awaitingSnapshot = hasMajority, nil, nil
@@ -225,7 +225,7 @@ func (s *survey) planShards(spareNode uint64) (shards []*wire.RebuiltShard, lagg
 }
 
 // findLongestLog returns newest, which may be nil, or the replica of its shard that overtakes it by applying its log.
-func (s *survey) findLongestLog(newest *wire.ReplicaProgress, span keyspace.Span) *wire.ReplicaProgress {
+func (s *inventoryPoll) findLongestLog(newest *wire.ReplicaProgress, span keyspace.Span) *wire.ReplicaProgress {
 	for _, other := range s.replicas {
 		if other.HasLogTail && other.Shard.Span().Overlaps(span) && other.Shard.ShardId == newest.GetShard().GetShardId() && other.LastEntry.Compare(newest.LastEntry) > 0 {
 			newest = other

@@ -16,7 +16,7 @@ func TestLongerLogPrecedesANewerDescriptor(t *testing.T) {
 	older := &wire.Descriptor{ShardId: 2, Generation: 1, StartKey: boundary, Replicas: []*wire.Replica{{NodeId: 1}, {NodeId: 2}, {NodeId: 3}}}
 	newer := older.CloneVT()
 	newer.Generation, newer.Replicas = 2, append(newer.Replicas, &wire.Replica{NodeId: 4, Role: wire.Role_ROLE_LEARNER})
-	answers := newSurvey(nil)
+	answers := newInventoryPoll(nil)
 	for _, replica := range []*wire.ReplicaProgress{
 		{NodeId: 3, Shard: older, LastEntry: &wire.EntryID{Term: 6, Index: 21}, HasLogTail: true},
 		{NodeId: 4, Shard: newer, LastEntry: &wire.EntryID{Term: 6, Index: 20}},
@@ -61,7 +61,7 @@ func TestPlanCountsOnlyAMemberThatCanReceiveASnapshot(t *testing.T) {
 			catalog := &wire.Descriptor{ShardId: 1, Generation: 1, StartKey: keyspace.FullSpan().Start, EndKey: keyspace.MakeKey(1, nil), Replicas: []*wire.Replica{{NodeId: 1}}}
 			right := makeReplica(4, 5, "g", "")
 			right.LastEntry = &wire.EntryID{Index: test.lastIndex}
-			answers := newSurvey(nil)
+			answers := newInventoryPoll(nil)
 			answers.addInventory(1, &wire.ReplicaInventory{Replicas: replicas{{Shard: catalog}, makeReplica(2, 5, "", "g"), right}})
 			answers.addInventory(3, &wire.ReplicaInventory{Replicas: test.held, Excluded: []*wire.ExcludedReplicas{{ShardId: test.tombstoneShardID, EndReplicaId: 4}}})
 			shards, _, err := answers.planShards(1)

@@ -48,16 +48,16 @@ type Rebuild struct {
 	// ListActiveNodes, if not nil, also returns the nodes that have joined since Nodes was set.
 	ListActiveNodes func() []*wire.Node
 
-	// survey and lagging are from the last Plan.
-	survey  *survey
+	// poll and lagging are from the last Plan.
+	poll    *inventoryPoll
 	lagging *wire.ReplicaProgress
 }
 
 // Plan returns the shards that Execute would create. It changes nothing, and needs no catalog.
-// It reports a span without a majority, as a shard or as an error, only once two consecutive surveys agree on its replicas.
+// It reports a span without a majority, as a shard or as an error, only once two consecutive polls agree on its replicas.
 func (r *Rebuild) Plan(ctx context.Context) (*wire.RebuildResult, error) {
 	for {
-		current, err := r.fetchSurvey(ctx)
+		current, err := r.pollInventories(ctx)
 		if err != nil {
 			return nil, err
 		}
@@ -67,8 +67,8 @@ func (r *Rebuild) Plan(ctx context.Context) (*wire.RebuildResult, error) {
 				return nil, err
 			}
 		}
-		isConfirmed := current.isConfirmedBy(r.survey)
-		r.survey = current
+		isConfirmed := current.isConfirmedBy(r.poll)
+		r.poll = current
 		// safeguard: S8-declaration-first
 		r.lagging = lagging
 		if isConfirmed {
@@ -80,7 +80,7 @@ func (r *Rebuild) Plan(ctx context.Context) (*wire.RebuildResult, error) {
 	}
 }
 
-func (r *Rebuild) fetchSurvey(ctx context.Context) (*survey, error) {
+func (r *Rebuild) pollInventories(ctx context.Context) (*inventoryPoll, error) {
 	inventories, errs := make([]*wire.ReplicaInventory, len(r.Nodes)), make([]error, len(r.Nodes))
 	task.RunParallel(r.Runtime, len(r.Nodes), len(r.Nodes), func(index int) {
 		inventories[index], errs[index] = r.fetchInventory(ctx, r.Nodes[index].Id)
@@ -88,7 +88,7 @@ func (r *Rebuild) fetchSurvey(ctx context.Context) (*survey, error) {
 	if err := cmp.Or(errs...); err != nil {
 		return nil, err
 	}
-	answers := newSurvey(r.InactiveIDs)
+	answers := newInventoryPoll(r.InactiveIDs)
 	for index, inventory := range inventories {
 		answers.addInventory(r.Nodes[index].Id, inventory)
 	}
@@ -102,7 +102,7 @@ func (r *Rebuild) checkDirectory(ctx context.Context, plan *wire.RebuildResult) 
 		if err := r.checkJoinedMembers(route.Shard); err != nil && len(plan.Shards) > 0 {
 			return err
 		}
-		if r.survey.hasMajority(route.Shard, route.Shard.Span(), nil) && slices.ContainsFunc(plan.Shards, func(shard *wire.RebuiltShard) bool {
+		if r.poll.hasMajority(route.Shard, route.Shard.Span(), nil) && slices.ContainsFunc(plan.Shards, func(shard *wire.RebuiltShard) bool {
 			isNewer := route.Shard.Generation > shard.Survivor.GetShard().GetGeneration()
 			return isNewer && !shard.Survivor.GetHasLogTail() && shard.Shard.Span().Overlaps(route.Shard.Span())
 		}) {
@@ -147,8 +147,8 @@ func (r *Rebuild) Execute(ctx context.Context) (*wire.RebuildResult, error) {
 	if len(plan.Shards) == 0 {
 		result := r.addEarlierShards(&wire.RebuildResult{})
 		// Other shards do not wait for that snapshot, because one of their replicas may be what blocks it.
-		if (len(result.Shards) == 0 || !r.isCommandRecorded()) && r.survey.awaitingSnapshot != nil {
-			return nil, newCatchUpError(r.survey.awaitingSnapshot)
+		if (len(result.Shards) == 0 || !r.isCommandRecorded()) && r.poll.awaitingSnapshot != nil {
+			return nil, newCatchUpError(r.poll.awaitingSnapshot)
 		}
 		return result, nil
 	}

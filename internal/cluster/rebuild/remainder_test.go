@@ -16,7 +16,7 @@ func TestRemainderDoesNotReplaceAShardWithAMajority(t *testing.T) {
 	}}
 	newer := older.CloneVT()
 	newer.Generation = 2
-	answers := newSurvey(nil)
+	answers := newInventoryPoll(nil)
 	for _, replica := range []*wire.ReplicaProgress{
 		{NodeId: 2, Shard: older, LastEntry: &wire.EntryID{Term: 6, Index: 19}},
 		{NodeId: 3, Shard: older, LastEntry: &wire.EntryID{Term: 6, Index: 21}, HasLogTail: true},

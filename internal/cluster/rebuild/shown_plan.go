@@ -31,7 +31,7 @@ func (r *Rebuild) RecordShownPlan(ctx context.Context, plan *wire.RebuildResult)
 func (r *Rebuild) sendRecord(ctx context.Context, step *wire.RebuildStep) error {
 	var targetIDs []uint64
 	for index, node := range r.Nodes {
-		if index < shownPlanCopyCount || r.survey.shownPlans[node.Id] != nil {
+		if index < shownPlanCopyCount || r.poll.shownPlans[node.Id] != nil {
 			targetIDs = append(targetIDs, node.Id)
 		}
 	}
@@ -44,11 +44,11 @@ func (r *Rebuild) sendRecord(ctx context.Context, step *wire.RebuildStep) error 
 
 // CheckShownPlan refuses the result of the last Plan if it may lose a write that a plan shown for NamedIDs would have kept.
 func (r *Rebuild) CheckShownPlan(plan *wire.RebuildResult) error {
-	for _, shown := range r.survey.shownPlans {
+	for _, shown := range r.poll.shownPlans {
 		if !slices.Equal(shown.NamedNodeIds, r.NamedIDs) {
 			continue
 		}
-		spans := r.survey.expandSpans(shown.Spans)
+		spans := r.poll.expandSpans(shown.Spans)
 		for _, shard := range plan.Shards {
 			var accepted keyspace.SpanSet
 			// Both lists are in key order.
@@ -74,7 +74,7 @@ func (r *Rebuild) CheckShownPlan(plan *wire.RebuildResult) error {
 }
 
 // expandSpans omits the spans with a bound that cannot be expanded, so their loss needs a new plan.
-func (s *survey) expandSpans(shown []*wire.ShownSpan) (spans []*wire.ShownSpan) {
+func (s *inventoryPoll) expandSpans(shown []*wire.ShownSpan) (spans []*wire.ShownSpan) {
 	bounds := s.indexBounds()
 	for _, span := range shown {
 		start, isStartKnown := bounds.expandKey(span.StartKey)

@@ -24,7 +24,7 @@ func abbreviateKey(key []byte) []byte {
 // boundIndex holds bounds by the result of abbreviateKey.
 type boundIndex map[string][]byte
 
-func (s *survey) indexBounds() boundIndex {
+func (s *inventoryPoll) indexBounds() boundIndex {
 	bounds := boundIndex{}
 	for _, replica := range s.replicas {
 		for _, key := range [][]byte{replica.Shard.StartKey, replica.Shard.EndKey} {

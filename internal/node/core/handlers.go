@@ -28,7 +28,7 @@ func findHandler(request *wire.Request) (handler, taskKind) {
 	case wire.Operation_OPERATION_CONTROL:
 		return (*incarnation).handleControl, controlTask
 	case wire.Operation_OPERATION_SURVEY_STATUS:
-		return newEncodingHandler((*incarnation).getSurveyStatus), controlTask
+		return newEncodingHandler((*incarnation).getPolledStatus), controlTask
 	case wire.Operation_OPERATION_DECLARE_LOST:
 		return newEncodingHandler((*incarnation).handleDeclaration), controlTask
 	case wire.Operation_OPERATION_REBUILD:

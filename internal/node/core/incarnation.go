@@ -53,9 +53,9 @@ type incarnation struct {
 	emptyNodeID    atomic.Uint64
 	directoryCache directoryCache
 	// probedNodes holds the keyspace.NodeID of each node for which probeNode runs.
-	probedNodes   sync.Map
-	surveyCache   surveyCache
-	engineSampler engineSampler
+	probedNodes     sync.Map
+	statusPollCache statusPollCache
+	engineSampler   engineSampler
 	// learnedVersion is the controller's cluster version until it is saved, or nil.
 	learnedVersion atomic.Pointer[wire.ClusterVersion]
 	// hasConfirmedSoleVoter is set by close after a rollback, if a replica may have acknowledged writes that no other node holds.

@@ -43,11 +43,11 @@ func (c *incarnation) handleDeclaration(request *wire.Request) (*wire.Directory,
 	return &wire.Directory{Nodes: unconfirmed}, err
 }
 
-// declareLost makes every node record ids as lost, unless a survey shows that one of them may still be needed.
+// declareLost makes every node record ids as lost, unless a poll shows that one of them may still be needed.
 func (n *Node) declareLost(ctx context.Context, ids []uint64, cause string) (unconfirmed []*wire.Node, err error) {
 	d := n.beginDeclaration(ctx, ids)
 	defer d.end()
-	checkLoss := func() error { return n.newSurvey(d.nodes, d.reports).CheckLoss(n.excludeLostIDs(ids)) }
+	checkLoss := func() error { return n.newStatusPoll(d.nodes, d.reports).CheckLoss(n.excludeLostIDs(ids)) }
 	if err := checkLoss(); err != nil {
 		return nil, err
 	}

@@ -166,7 +166,7 @@ func (c *incarnation) getInventoryPage(cursor *wire.ReplicaCursor) (inventory *w
 			return nil, err
 		}
 	}
-	inventory.Replicas, inventory.NextCursor, err = c.surveyCache.inventoryPager.SelectPage(cursor, inventory.Replicas, c.node.config.Runtime.Uint64)
+	inventory.Replicas, inventory.NextCursor, err = c.statusPollCache.inventoryPager.SelectPage(cursor, inventory.Replicas, c.node.config.Runtime.Uint64)
 	if inventory.NextCursor == nil {
 		inventory.ShownPlan, inventory.AttemptedPlan = c.node.shownPlan.Load(), c.node.attemptedPlan.Load()
 	}

@@ -21,7 +21,7 @@ const (
 	// recoveryTimeout bounds the wait for a healed cluster.
 	recoveryTimeout = 2 * time.Minute
 	checksumTimeout = 30 * time.Second
-	// repairRequestTimeout covers a survey of the nodes, which a status without the catalog and a declaration need.
+	// repairRequestTimeout covers a poll of the nodes, which a status without the catalog and a declaration need.
 	repairRequestTimeout = 10 * time.Second
 )
 

@@ -52,7 +52,7 @@ var failedSeeds = []uint64{
 	501339,
 	// TestDriftJustAfterAStartAtTheBoundIsNoStep in package clustertime
 	501455,
-	// TestSurveyCountsAMemberThatHasMissedAMergeAndASplit in package controller
+	// TestPollCountsAMemberThatHasMissedAMergeAndASplit in package controller
 	602347,
 }
 

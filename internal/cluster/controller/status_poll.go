@@ -9,22 +9,22 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// Survey is the cluster as one node has found it by asking every other one. It needs no catalog.
-type Survey struct {
+// StatusPoll is the cluster as one node has found it by asking every other one. It needs no catalog.
+type StatusPoll struct {
 	cluster *cluster
 	takenAt time.Time
 }
 
-// NewSurvey takes the address book, and for each of its nodes the answer or nil.
-func NewSurvey(clusterID string, nodes []*wire.Node, reports []*wire.NodeReport, now time.Time) *Survey {
+// NewStatusPoll takes the address book, and for each of its nodes the answer or nil.
+func NewStatusPoll(clusterID string, nodes []*wire.Node, reports []*wire.NodeReport, now time.Time) *StatusPoll {
 	stored, isLost := storedState{clusterID: clusterID}, map[uint64]bool{}
-	evidence := &lossEvidence{held: wire.HeldDescriptors{}, isDeclared: map[uint64]bool{}}
+	loss := &lossState{held: wire.HeldDescriptors{}, isDeclared: map[uint64]bool{}}
 	for _, report := range reports {
 		for _, id := range report.GetLostNodeIds() {
 			isLost[id] = true
 		}
 		for _, id := range report.ListDeclaredIDs() {
-			evidence.isDeclared[id] = true
+			loss.isDeclared[id] = true
 		}
 	}
 	for _, node := range nodes {
@@ -41,22 +41,22 @@ func NewSurvey(clusterID string, nodes []*wire.Node, reports []*wire.NodeReport,
 			for _, served := range report.Serving {
 				held = append(held, served.GetRoute().GetShard())
 			}
-			evidence.held[nodes[index].Id] = held
+			loss.held[nodes[index].Id] = held
 		}
 	}
-	evidence.hasGaps, c.lossEvidence = c.shards.countGaps() > 0, evidence
-	return &Survey{cluster: c, takenAt: now}
+	loss.hasGaps, c.lossState = c.shards.countGaps() > 0, loss
+	return &StatusPoll{cluster: c, takenAt: now}
 }
 
 // AddDirectory adds the descriptors that are newer than those of the nodes that have answered.
-func (s *Survey) AddDirectory(directory *wire.Directory) {
+func (s *StatusPoll) AddDirectory(directory *wire.Directory) {
 	for _, route := range directory.GetRoutes() {
 		s.cluster.mergeDescriptor(route.Shard, s.takenAt)
 	}
 }
 
-// lossEvidence is what a survey knows in addition to a controller.
-type lossEvidence struct {
+// lossState is what a poll knows in addition to a controller.
+type lossState struct {
 	held wire.HeldDescriptors
 	// isDeclared holds the nodes that are lost, or that a reserved declaration names.
 	isDeclared map[uint64]bool
@@ -65,12 +65,12 @@ type lossEvidence struct {
 }
 
 // canCount reports whether member, on a live node, counts toward the majority of shard. e is nil in a controller.
-func (e *lossEvidence) canCount(shard *wire.Descriptor, member *wire.Replica) bool {
+func (e *lossState) canCount(shard *wire.Descriptor, member *wire.Replica) bool {
 	return e == nil || (!e.isDeclared[member.NodeId] && e.held.Find(shard, member) != nil)
 }
 
 // GetStatus returns nil unless the catalog is unavailable and some shard waits after a restart.
-func (s *Survey) GetStatus() *wire.ClusterStatus {
+func (s *StatusPoll) GetStatus() *wire.ClusterStatus {
 	c := s.cluster
 	result := c.getStatus(s.takenAt)
 	if shard := c.shardsByID[keyspace.CatalogShard]; len(result.RecoveryWaits) == 0 || (shard != nil && c.isServing(shard, s.takenAt)) {
@@ -85,7 +85,7 @@ func (s *Survey) GetStatus() *wire.ClusterStatus {
 }
 
 // CheckLoss returns an error unless each of ids is lost already, or is silent and is not needed for any shard's majority.
-func (s *Survey) CheckLoss(ids []uint64) error {
+func (s *StatusPoll) CheckLoss(ids []uint64) error {
 	findBlocker := s.cluster.newLossCheck(s.takenAt)
 	for _, id := range slices.Sorted(slices.Values(ids)) {
 		entry := s.cluster.nodesByID[keyspace.NodeID(id)]

@@ -23,22 +23,22 @@ const (
 	silenceRetryPeriod    = 3 * time.Second
 	// storageRetryPeriod is the time for a node that has answered the last round to store a reservation or lost IDs, which takes two syncs.
 	storageRetryPeriod = 8 * time.Second
-	// surveyLifetime is how long after its start one survey answers all requests for the status.
-	surveyLifetime   = inspectionTimeout
-	lossPollInterval = 5 * time.Millisecond
+	// statusPollLifetime is how long after its start one poll answers all requests for the status.
+	statusPollLifetime = inspectionTimeout
+	lossPollInterval   = 5 * time.Millisecond
 )
 
-// surveyCache makes the cost of the status independent of the number of clients.
-type surveyCache struct {
+// statusPollCache makes the cost of the status independent of the number of clients.
+type statusPollCache struct {
 	mutex  sync.Mutex
-	latest *statusSurvey
+	latest *cachedStatusPoll
 
 	// The pagers keep the unread pages of this node's own answers.
 	inspectionPager agent.InspectionPager
 	inventoryPager  wire.ReplicaPager[*wire.ReplicaProgress]
 }
 
-type statusSurvey struct {
+type cachedStatusPoll struct {
 	expiresAt time.Time
 	finished  task.Signal
 	// status is written before finished is set.
@@ -71,7 +71,7 @@ func (c *incarnation) handleInspection(encoded *wire.Request) (*wire.NodeReport,
 	}
 	report := c.node.describeProcess()
 	report.Declarations, report.LivePeerIds = declarations, c.store.ListLivePeerIDs()
-	return report, c.surveyCache.inspectionPager.AddStoreState(report, c.store, request.Cursor, runtime.Uint64)
+	return report, c.statusPollCache.inspectionPager.AddStoreState(report, c.store, request.Cursor, runtime.Uint64)
 }
 
 // fetchInspection joins the pages of one answer. With an error, report has the pages before it, or is nil.
@@ -126,29 +126,29 @@ func (n *Node) inspectNodes(ctx context.Context, nodes []*wire.Node, request *wi
 	return reports
 }
 
-func (n *Node) newSurvey(nodes []*wire.Node, reports []*wire.NodeReport) *controller.Survey {
-	survey := controller.NewSurvey(n.ClusterID(), nodes, reports, n.config.Runtime.Now())
-	survey.AddDirectory(n.router.Directory())
-	return survey
+func (n *Node) newStatusPoll(nodes []*wire.Node, reports []*wire.NodeReport) *controller.StatusPoll {
+	poll := controller.NewStatusPoll(n.ClusterID(), nodes, reports, n.config.Runtime.Now())
+	poll.AddDirectory(n.router.Directory())
+	return poll
 }
 
-// getSurveyStatus executes OPERATION_SURVEY_STATUS.
-func (c *incarnation) getSurveyStatus(*wire.Request) (*wire.ClusterStatus, error) {
-	cache, runtime := &c.surveyCache, c.node.config.Runtime
+// getPolledStatus executes OPERATION_SURVEY_STATUS.
+func (c *incarnation) getPolledStatus(*wire.Request) (*wire.ClusterStatus, error) {
+	cache, runtime := &c.statusPollCache, c.node.config.Runtime
 	cache.mutex.Lock()
 	isDue := cache.latest == nil || runtime.Now().After(cache.latest.expiresAt)
 	if isDue {
-		cache.latest = &statusSurvey{expiresAt: runtime.Now().Add(surveyLifetime), finished: runtime.NewSignal()}
+		cache.latest = &cachedStatusPoll{expiresAt: runtime.Now().Add(statusPollLifetime), finished: runtime.NewSignal()}
 	}
-	survey := cache.latest
+	poll := cache.latest
 	cache.mutex.Unlock()
 	if isDue {
 		nodes := c.node.router.ListNodes()
-		survey.status = c.node.newSurvey(nodes, c.node.inspectNodes(c.tasks.ctx, nodes, &wire.InspectionRequest{}, inspectionRetryPeriod)).GetStatus()
-		survey.finished.Set()
+		poll.status = c.node.newStatusPoll(nodes, c.node.inspectNodes(c.tasks.ctx, nodes, &wire.InspectionRequest{}, inspectionRetryPeriod)).GetStatus()
+		poll.finished.Set()
 	}
-	if err := survey.finished.Wait(c.tasks.ctx); err != nil {
+	if err := poll.finished.Wait(c.tasks.ctx); err != nil {
 		return nil, err
 	}
-	return survey.status, nil
+	return poll.status, nil
 }

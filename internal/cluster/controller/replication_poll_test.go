@@ -60,7 +60,7 @@ func TestAnswerWithLongBoundsFitsAMessageAndCountsItsVoters(t *testing.T) {
 	require.Less(t, answer.SizeVT(), 2<<20)
 	require.NotEmpty(t, c.shards[1].route.Shard.StartKey, "the original descriptor")
 
-	found := &evidence{answers: map[keyspace.NodeID]*wire.NodeReplication{}, led: wire.LedShards{}}
+	found := &replicationPoll{answers: map[keyspace.NodeID]*wire.NodeReplication{}, led: wire.LedShards{}}
 	require.Empty(t, c.mergeAnswers(found, []keyspace.NodeID{1, 2, 3}, []*wire.NodeReplication{answer, {CanGrant: true}, {CanGrant: true}}, startTime))
 	requireShardCounts(t, c.buildStatus(found, startTime), 0, 0)
 	found.getLeaderView(c.shards[1]).CurrentNodeIds = []uint64{1, 2}

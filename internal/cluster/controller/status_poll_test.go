@@ -10,28 +10,28 @@ import (
 )
 
 // The survivor's descriptor lists a node that answers, but whose replica has moved to a silent node.
-func TestSurveyCountsOnlyMembersThatAreHeld(t *testing.T) {
+func TestPollCountsOnlyMembersThatAreHeld(t *testing.T) {
 	plan := makePlan(t, 1, 2, 2, 2)
 	shard := plan.Shards[1]
 	silentID, formerID := shard.Replicas[0].NodeId, shard.Replicas[1].NodeId
 	reports := makeRestartReports(plan, silentID)
 	former := reports[formerID-1]
 	former.Unconfirmed = slices.DeleteFunc(former.Unconfirmed, func(held *wire.Descriptor) bool { return held == shard })
-	require.ErrorContains(t, NewSurvey(plan.ClusterId, plan.Nodes, reports, startTime).CheckLoss([]uint64{silentID}), "no majority of shard 2")
+	require.ErrorContains(t, NewStatusPoll(plan.ClusterId, plan.Nodes, reports, startTime).CheckLoss([]uint64{silentID}), "no majority of shard 2")
 }
 
-func TestSurveyUsesANewerDescriptorOfTheDirectory(t *testing.T) {
+func TestPollUsesANewerDescriptorOfTheDirectory(t *testing.T) {
 	plan := makePlan(t, 1, 2, 2, 2)
 	moved := plan.Shards[1].CloneVT()
 	silentID := moved.Replicas[0].NodeId
 	moved.Generation, moved.Replicas[1] = moved.Generation+4, &wire.Replica{NodeId: 7, ReplicaId: 4}
-	survey := makeSurvey(plan, silentID)
-	require.NoError(t, survey.CheckLoss([]uint64{silentID}))
-	survey.AddDirectory(&wire.Directory{Routes: []*wire.Route{{Shard: moved}}})
-	require.ErrorContains(t, survey.CheckLoss([]uint64{silentID}), "no majority of shard 2")
+	poll := makeStatusPoll(plan, silentID)
+	require.NoError(t, poll.CheckLoss([]uint64{silentID}))
+	poll.AddDirectory(&wire.Directory{Routes: []*wire.Route{{Shard: moved}}})
+	require.ErrorContains(t, poll.CheckLoss([]uint64{silentID}), "no majority of shard 2")
 }
 
-func TestSurveyCountsAMemberThatHasMissedAMergeAndASplit(t *testing.T) {
+func TestPollCountsAMemberThatHasMissedAMergeAndASplit(t *testing.T) {
 	plan := makePlan(t, 1, 1, 1, 1)
 	absorbed := plan.Shards[1]
 	// The members of a merged shard have the replica IDs of its left half.
@@ -42,5 +42,5 @@ func TestSurveyCountsAMemberThatHasMissedAMergeAndASplit(t *testing.T) {
 	}
 	reports := makeRestartReports(plan, 3)
 	reports[0].Unconfirmed[slices.Index(reports[0].Unconfirmed, absorbed)] = successor
-	require.NoError(t, NewSurvey(plan.ClusterId, plan.Nodes, reports, startTime).CheckLoss([]uint64{3}))
+	require.NoError(t, NewStatusPoll(plan.ClusterId, plan.Nodes, reports, startTime).CheckLoss([]uint64{3}))
 }

@@ -21,20 +21,20 @@ const (
 	maxRoundSpacing = time.Second
 )
 
-// evidence holds the answers of one round. A nil *evidence stands for the last reports alone.
-type evidence struct {
+// replicationPoll holds the answers of one round. A nil *replicationPoll stands for the last reports alone.
+type replicationPoll struct {
 	answers map[keyspace.NodeID]*wire.NodeReplication
 	led     wire.LedShards
 }
 
-func (e *evidence) getAnswer(node keyspace.NodeID) *wire.NodeReplication {
+func (e *replicationPoll) getAnswer(node keyspace.NodeID) *wire.NodeReplication {
 	if e == nil {
 		return nil
 	}
 	return e.answers[node]
 }
 
-func (e *evidence) getLeaderView(shard *shardEntry) *wire.ShardReplication {
+func (e *replicationPoll) getLeaderView(shard *shardEntry) *wire.ShardReplication {
 	if e == nil {
 		return nil
 	}
@@ -42,17 +42,17 @@ func (e *evidence) getLeaderView(shard *shardEntry) *wire.ShardReplication {
 }
 
 // canGrant reports whether node has answered, and has not ruled itself out.
-func (e *evidence) canGrant(node keyspace.NodeID) bool {
+func (e *replicationPoll) canGrant(node keyspace.NodeID) bool {
 	return e == nil || e.answers[node].GetCanGrant()
 }
 
 // hasSilentVoter reports whether node receives no frames from another voter of the shard. Those two cannot elect a leader together.
-func (e *evidence) hasSilentVoter(node keyspace.NodeID, descriptor *wire.Descriptor) bool {
+func (e *replicationPoll) hasSilentVoter(node keyspace.NodeID, descriptor *wire.Descriptor) bool {
 	return slices.ContainsFunc(e.getAnswer(node).GetSilentNodeIds(), func(id uint64) bool { return descriptor.FindByNode(keyspace.NodeID(id)).IsVoter() })
 }
 
 // findServingLeader returns the node that serves the shard, or 0. A leader that has not answered in time is judged by its reports.
-func (c *cluster) findServingLeader(shard *shardEntry, found *evidence, now time.Time) uint64 {
+func (c *cluster) findServingLeader(shard *shardEntry, found *replicationPoll, now time.Time) uint64 {
 	switch view, reported := found.getLeaderView(shard), shard.route.LeaderNodeId; {
 	case view != nil && !view.IsCeilingExhausted:
 		return view.Route.LeaderNodeId
@@ -63,7 +63,7 @@ func (c *cluster) findServingLeader(shard *shardEntry, found *evidence, now time
 }
 
 // isVoterCounted reports whether the voter's node has answered, and its leader has found it current.
-func (c *cluster) isVoterCounted(shard *shardEntry, node keyspace.NodeID, found *evidence, now time.Time) bool {
+func (c *cluster) isVoterCounted(shard *shardEntry, node keyspace.NodeID, found *replicationPoll, now time.Time) bool {
 	entry := c.nodesByID[node]
 	if !entry.isLive(now) || !found.canGrant(node) {
 		return false
@@ -87,7 +87,7 @@ func (c *cluster) listLiveNodes(now time.Time) (nodes []keyspace.NodeID) {
 
 // mergeAnswers adds the answers of nodes to found, and learns their routes. It returns the nodes to ask again:
 // those of the shards that have a majority but no known leader, and those of a shard whose split has left a gap.
-func (c *cluster) mergeAnswers(found *evidence, nodes []keyspace.NodeID, answers []*wire.NodeReplication, now time.Time) []keyspace.NodeID {
+func (c *cluster) mergeAnswers(found *replicationPoll, nodes []keyspace.NodeID, answers []*wire.NodeReplication, now time.Time) []keyspace.NodeID {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for index, answer := range answers {
@@ -114,40 +114,40 @@ func (c *cluster) mergeAnswers(found *evidence, nodes []keyspace.NodeID, answers
 	return slices.Sorted(maps.Keys(retried))
 }
 
-// evidenceCollector schedules the rounds. The task of a round's first request runs it.
-type evidenceCollector struct {
+// replicationPoller schedules the rounds. The task of a round's first request runs it.
+type replicationPoller struct {
 	mutex sync.Mutex
 	// next has not begun, or is nil. It begins no earlier than nextAt.
-	next   *evidenceRound
+	next   *pollRound
 	nextAt time.Time
 }
 
-type evidenceRound struct {
+type pollRound struct {
 	// found is written before finished is set.
-	found    *evidence
+	found    *replicationPoll
 	finished task.Signal
 }
 
-// awaitEvidence returns the result of a round that began after the call.
-func (s *termState) awaitEvidence(ctx context.Context) (*evidence, error) {
-	collector, runtime := &s.evidence, s.config.Runtime
-	collector.mutex.Lock()
-	isFirst := collector.next == nil
+// awaitReplicationPoll returns the result of a round that began after the call.
+func (s *termState) awaitReplicationPoll(ctx context.Context) (*replicationPoll, error) {
+	poller, runtime := &s.poller, s.config.Runtime
+	poller.mutex.Lock()
+	isFirst := poller.next == nil
 	if isFirst {
-		collector.next = &evidenceRound{finished: runtime.NewSignal()}
+		poller.next = &pollRound{finished: runtime.NewSignal()}
 	}
-	round, delay := collector.next, collector.nextAt.Sub(runtime.Now())
-	collector.mutex.Unlock()
+	round, delay := poller.next, poller.nextAt.Sub(runtime.Now())
+	poller.mutex.Unlock()
 	if isFirst {
 		// Other requests share the round, so it outlasts ctx.
 		if delay > 0 {
 			_ = runtime.Sleep(context.Background(), delay)
 		}
 		nodes := s.cluster.listLiveNodes(runtime.Now())
-		collector.mutex.Lock()
-		collector.next, collector.nextAt = nil, runtime.Now().Add(min(time.Duration(len(nodes))*reporting.Spacing, maxRoundSpacing))
-		collector.mutex.Unlock()
-		round.found = s.collectEvidence(nodes)
+		poller.mutex.Lock()
+		poller.next, poller.nextAt = nil, runtime.Now().Add(min(time.Duration(len(nodes))*reporting.Spacing, maxRoundSpacing))
+		poller.mutex.Unlock()
+		round.found = s.pollReplication(nodes)
 		round.finished.Set()
 	}
 	if err := round.finished.Wait(ctx); err != nil {
@@ -156,11 +156,11 @@ func (s *termState) awaitEvidence(ctx context.Context) (*evidence, error) {
 	return round.found, nil
 }
 
-func (s *termState) collectEvidence(nodes []keyspace.NodeID) *evidence {
+func (s *termState) pollReplication(nodes []keyspace.NodeID) *replicationPoll {
 	runtime := s.config.Runtime
 	ctx, cancel := runtime.WithTimeout(context.Background(), store.ReplicationTimeout)
 	defer cancel()
-	found := &evidence{answers: map[keyspace.NodeID]*wire.NodeReplication{}, led: wire.LedShards{}}
+	found := &replicationPoll{answers: map[keyspace.NodeID]*wire.NodeReplication{}, led: wire.LedShards{}}
 	for {
 		answers := make([]*wire.NodeReplication, len(nodes))
 		task.RunParallel(runtime, len(nodes), len(nodes), func(index int) {
