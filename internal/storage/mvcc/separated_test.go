@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"path"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -311,16 +312,17 @@ func TestPreviousFormatIsRaised(t *testing.T) {
 }
 
 func TestShortScanOfSeparatedValuesIsNotPaced(t *testing.T) {
-	options, paceCount := eagerOptions, 0
-	options.Pace = func(float64) { paceCount++ }
+	var paceCount atomic.Int64 // A flush calls Pace from several goroutines.
+	options := eagerOptions
+	options.Pace = func(float64) { paceCount.Add(1) }
 	f := newFixture(t, options)
 	for index := range maxShortScanItems {
 		f.putLogged(formatTestKey(index), hlc.Timestamp(index+1))
 	}
 	for limit, isPaced := range map[int]bool{maxShortScanItems: false, maxShortScanItems + 1: true} {
-		paceCount = 0
+		paceCount.Store(0)
 		f.read(func(reader *Reader) { scanAll(t, reader, keyspace.TenantSpan(testTenant), hlc.Max, limit) })
-		require.Equal(t, isPaced, paceCount > 0, "limit %d", limit)
+		require.Equal(t, isPaced, paceCount.Load() > 0, "limit %d", limit)
 	}
 }
 
