@@ -2,6 +2,7 @@ package knownfailures
 
 import (
 	"context"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -41,8 +42,13 @@ func TestTwoNodeClusterServesAfterReboots(t *testing.T) {
 func TestSoleVoterOfTwoNodesServesAfterARestartWithoutItsPeer(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, localcluster.Config{NodeCount: 1})
-	clustertest.AddSecondNode(t, f.Cluster)
+	second := clustertest.AddSecondNode(t, f.Cluster)
 	voter := f.findLeader("key")
+	// Without that entry, the voter would verify its clock as a cluster of one node.
+	harness.WaitUntil(t, "the voter has saved the address of the second node", func() bool {
+		addressBook, _ := os.ReadFile(filepath.Join(voter.DataDirectory, "addresses"))
+		return strings.Contains(string(addressBook), second.Address)
+	})
 	for _, node := range f.Nodes {
 		node.Kill()
 	}
