@@ -626,15 +626,15 @@ type ClockMessage_Answer struct {
 	Accepted int64 `protobuf:"varint,2,opt,name=accepted,proto3" json:"accepted,omitempty"`
 	// The sender stamps with no time, so accepted is only its wall clock.
 	HasNoTime bool `protobuf:"varint,3,opt,name=has_no_time,json=hasNoTime,proto3" json:"has_no_time,omitempty"`
-	// For how long the sender has been running without a step of wall or a disputed check.
+	// For how long the sender has been running without a step of wall or a check with a mismatch.
 	StableDuration int64 `protobuf:"varint,4,opt,name=stable_duration,json=stableDuration,proto3" json:"stable_duration,omitempty"`
 	// With has_no_time: the bounds of the present value of a node's time that has contradicted wall, or 0.
-	MinContestingTime int64 `protobuf:"varint,5,opt,name=min_contesting_time,json=minContestingTime,proto3" json:"min_contesting_time,omitempty"`
-	MaxContestingTime int64 `protobuf:"varint,6,opt,name=max_contesting_time,json=maxContestingTime,proto3" json:"max_contesting_time,omitempty"`
+	MinMismatchTime int64 `protobuf:"varint,5,opt,name=min_mismatch_time,json=minMismatchTime,proto3" json:"min_mismatch_time,omitempty"`
+	MaxMismatchTime int64 `protobuf:"varint,6,opt,name=max_mismatch_time,json=maxMismatchTime,proto3" json:"max_mismatch_time,omitempty"`
 	// The node that had that time. A node of cluster version 3 omits it.
-	ContestingNodeId uint64 `protobuf:"varint,7,opt,name=contesting_node_id,json=contestingNodeId,proto3" json:"contesting_node_id,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	MismatchNodeId uint64 `protobuf:"varint,7,opt,name=mismatch_node_id,json=mismatchNodeId,proto3" json:"mismatch_node_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ClockMessage_Answer) Reset() {
@@ -695,23 +695,23 @@ func (x *ClockMessage_Answer) GetStableDuration() int64 {
 	return 0
 }
 
-func (x *ClockMessage_Answer) GetMinContestingTime() int64 {
+func (x *ClockMessage_Answer) GetMinMismatchTime() int64 {
 	if x != nil {
-		return x.MinContestingTime
+		return x.MinMismatchTime
 	}
 	return 0
 }
 
-func (x *ClockMessage_Answer) GetMaxContestingTime() int64 {
+func (x *ClockMessage_Answer) GetMaxMismatchTime() int64 {
 	if x != nil {
-		return x.MaxContestingTime
+		return x.MaxMismatchTime
 	}
 	return 0
 }
 
-func (x *ClockMessage_Answer) GetContestingNodeId() uint64 {
+func (x *ClockMessage_Answer) GetMismatchNodeId() uint64 {
 	if x != nil {
-		return x.ContestingNodeId
+		return x.MismatchNodeId
 	}
 	return 0
 }
@@ -754,20 +754,20 @@ const file_internal_wire_store_proto_rawDesc = "" +
 	"\vis_degraded\x18\x19 \x01(\bR\n" +
 	"isDegraded\x12)\n" +
 	"\x10reserved_ceiling\x18\x1a \x01(\x06R\x0freservedCeiling\x12!\n" +
-	"\fsync_latency\x18\x1e \x01(\x03R\vsyncLatencyJ\x04\b\x12\x10\x13\"\xcb\x03\n" +
+	"\fsync_latency\x18\x1e \x01(\x03R\vsyncLatencyJ\x04\b\x12\x10\x13\"\xbf\x03\n" +
 	"\fClockMessage\x12'\n" +
 	"\x0fquery_monotonic\x18\x01 \x01(\x03R\x0equeryMonotonic\x12\x18\n" +
 	"\aminimum\x18\x02 \x01(\x03R\aminimum\x12C\n" +
 	"\x06answer\x18\x03 \x01(\v2+.driftproof.internal.v1.ClockMessage.AnswerR\x06answer\x12!\n" +
-	"\fminimum_wall\x18\x04 \x01(\x03R\vminimumWall\x1a\x8f\x02\n" +
+	"\fminimum_wall\x18\x04 \x01(\x03R\vminimumWall\x1a\x83\x02\n" +
 	"\x06Answer\x12\x12\n" +
 	"\x04wall\x18\x01 \x01(\x03R\x04wall\x12\x1a\n" +
 	"\baccepted\x18\x02 \x01(\x03R\baccepted\x12\x1e\n" +
 	"\vhas_no_time\x18\x03 \x01(\bR\thasNoTime\x12'\n" +
-	"\x0fstable_duration\x18\x04 \x01(\x03R\x0estableDuration\x12.\n" +
-	"\x13min_contesting_time\x18\x05 \x01(\x03R\x11minContestingTime\x12.\n" +
-	"\x13max_contesting_time\x18\x06 \x01(\x03R\x11maxContestingTime\x12,\n" +
-	"\x12contesting_node_id\x18\a \x01(\x04R\x10contestingNodeId\"\x90\x02\n" +
+	"\x0fstable_duration\x18\x04 \x01(\x03R\x0estableDuration\x12*\n" +
+	"\x11min_mismatch_time\x18\x05 \x01(\x03R\x0fminMismatchTime\x12*\n" +
+	"\x11max_mismatch_time\x18\x06 \x01(\x03R\x0fmaxMismatchTime\x12(\n" +
+	"\x10mismatch_node_id\x18\a \x01(\x04R\x0emismatchNodeId\"\x90\x02\n" +
 	"\n" +
 	"PeerRecord\x12=\n" +
 	"\twitnesses\x18\x01 \x03(\v2\x1f.driftproof.internal.v1.WitnessR\twitnesses\x12\x1f\n" +

@@ -81,9 +81,9 @@ func (m *ClockMessage_Answer) CloneVT() *ClockMessage_Answer {
 	r.Accepted = m.Accepted
 	r.HasNoTime = m.HasNoTime
 	r.StableDuration = m.StableDuration
-	r.MinContestingTime = m.MinContestingTime
-	r.MaxContestingTime = m.MaxContestingTime
-	r.ContestingNodeId = m.ContestingNodeId
+	r.MinMismatchTime = m.MinMismatchTime
+	r.MaxMismatchTime = m.MaxMismatchTime
+	r.MismatchNodeId = m.MismatchNodeId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -488,18 +488,18 @@ func (m *ClockMessage_Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.ContestingNodeId != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ContestingNodeId))
+	if m.MismatchNodeId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MismatchNodeId))
 		i--
 		dAtA[i] = 0x38
 	}
-	if m.MaxContestingTime != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxContestingTime))
+	if m.MaxMismatchTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxMismatchTime))
 		i--
 		dAtA[i] = 0x30
 	}
-	if m.MinContestingTime != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinContestingTime))
+	if m.MinMismatchTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinMismatchTime))
 		i--
 		dAtA[i] = 0x28
 	}
@@ -951,14 +951,14 @@ func (m *ClockMessage_Answer) SizeVT() (n int) {
 	if m.StableDuration != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StableDuration))
 	}
-	if m.MinContestingTime != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinContestingTime))
+	if m.MinMismatchTime != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinMismatchTime))
 	}
-	if m.MaxContestingTime != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxContestingTime))
+	if m.MaxMismatchTime != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxMismatchTime))
 	}
-	if m.ContestingNodeId != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ContestingNodeId))
+	if m.MismatchNodeId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MismatchNodeId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1735,9 +1735,9 @@ func (m *ClockMessage_Answer) UnmarshalVT(dAtA []byte) error {
 			}
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MinContestingTime", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field MinMismatchTime", wireType)
 			}
-			m.MinContestingTime = 0
+			m.MinMismatchTime = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1747,16 +1747,16 @@ func (m *ClockMessage_Answer) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.MinContestingTime |= int64(b&0x7F) << shift
+				m.MinMismatchTime |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
 		case 6:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MaxContestingTime", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxMismatchTime", wireType)
 			}
-			m.MaxContestingTime = 0
+			m.MaxMismatchTime = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1766,16 +1766,16 @@ func (m *ClockMessage_Answer) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.MaxContestingTime |= int64(b&0x7F) << shift
+				m.MaxMismatchTime |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
 		case 7:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ContestingNodeId", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field MismatchNodeId", wireType)
 			}
-			m.ContestingNodeId = 0
+			m.MismatchNodeId = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1785,7 +1785,7 @@ func (m *ClockMessage_Answer) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ContestingNodeId |= uint64(b&0x7F) << shift
+				m.MismatchNodeId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3206,9 +3206,9 @@ func (m *ClockMessage_Answer) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MinContestingTime", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field MinMismatchTime", wireType)
 			}
-			m.MinContestingTime = 0
+			m.MinMismatchTime = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3218,16 +3218,16 @@ func (m *ClockMessage_Answer) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.MinContestingTime |= int64(b&0x7F) << shift
+				m.MinMismatchTime |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
 		case 6:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MaxContestingTime", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxMismatchTime", wireType)
 			}
-			m.MaxContestingTime = 0
+			m.MaxMismatchTime = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3237,16 +3237,16 @@ func (m *ClockMessage_Answer) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.MaxContestingTime |= int64(b&0x7F) << shift
+				m.MaxMismatchTime |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
 		case 7:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ContestingNodeId", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field MismatchNodeId", wireType)
 			}
-			m.ContestingNodeId = 0
+			m.MismatchNodeId = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3256,7 +3256,7 @@ func (m *ClockMessage_Answer) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ContestingNodeId |= uint64(b&0x7F) << shift
+				m.MismatchNodeId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

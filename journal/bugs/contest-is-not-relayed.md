@@ -8,7 +8,7 @@
 
 **Fix.** The answer of a node without a time carries the time that contested it. A node with the same wall clock adopts that contest.
 
-**Test.** `TestContestReachesAStartedNodeThatHearsNoRunningOne` fails without the fix.
+**Test.** `TestMismatchReachesAStartedNodeThatHearsNoRunningOne` fails without the fix.
 
 **Cost.** Two fields in the answer. If the contradicting node was the wrong one, restarting it no longer ends the others' wait of up to 64 s.
 Seed 1100831 of `TestLostNodeSeeds` restarted all nodes in turn during a holdover, and missed its deadline by that wait. The simulator's longer deadline for a holdover now also applies while a started node remembers the contest.

@@ -8,4 +8,4 @@
 
 **Fix.** The node also remembers the time of that peer. Without another node that has a time, it accepts only a wall clock within the bound of it, or one that has lasted for the holdover.
 
-**Test.** `TestContestedNodesAcceptOnlyTheTimeThatContestedThem`.
+**Test.** `TestNodesWithAMismatchAcceptOnlyTheTimeThatCausedIt`.

@@ -6,6 +6,6 @@
 
 **Fix.** A clock's stable time restarts at every check in which at least as many answers contradict it as confirm it.
 
-**Test.** `TestDisputedClockIsNotFollowedWhenItsPeersGoSilent` fails without the fix.
+**Test.** `TestMismatchedClockIsNotFollowedWhenItsPeersGoSilent` fails without the fix.
 
 **Cost.** None.

@@ -6,6 +6,6 @@
 
 **Fix.** A refuted node keeps the time of the nodes that refuted it, as a node does whose clock steps while it runs. It stays unverified until a quorum shares its wall clock, and then stamps with the kept time.
 
-**Test.** `TestRefutedNodesKeepTheClusterTimeInAPartition` fails without the fix.
+**Test.** `TestOutvotedNodesKeepTheClusterTimeInAPartition` fails without the fix.
 
 **Limit.** If they all restart inside the partition, they have only their wall clocks, and cannot tell the case from the loss of the large zone.

@@ -6,7 +6,7 @@
 
 **Fix.** While no answering node has a time, a check waits for all nodes or for 5 s. That covers four round trips of 1 s, above which a stream ends anyway.
 
-**Test.** `TestSlowNodeContestsTheClockOfStartedNodes`. The tester's script passes with 2 of 3 and with 3 of 7 wrong clocks.
+**Test.** `TestSlowNodeContradictsTheClockOfStartedNodes`. The tester's script passes with 2 of 3 and with 3 of 7 wrong clocks.
 
 **Cost.** If every running node has just started and another is down, service begins 4 s later. A refused connection could end the wait early, but the clock's messages have no result to show one.
 

@@ -31,7 +31,7 @@ var clockSafeguards = []safeguard{
 	},
 	{
 		name: "T6-drift", guard: test{"internal/replica/clustertime", "TestPartitionKeepsAVerifiedClockAndDriftEndsIt"}, expected: `a drifted clock stayed verified`,
-		edits: []edit{replace("t.isVerified, c.nextCheckAt = false, ", "c.nextCheckAt = "), replace("t.acceptedOffset, t.verifiedOffset, t.heldCorrection = p.findRefutingOffset(), 0, 0", "")},
+		edits: []edit{replace("t.isVerified, c.nextCheckAt = false, ", "c.nextCheckAt = "), replace("t.acceptedOffset, t.verifiedOffset, t.heldCorrection = p.findMajorityOffset(), 0, 0", "")},
 	},
 	{
 		name: "T6-grant-needs-agreement", guard: test{"internal/replica/lease", "TestRequestOfAnUndetectedWrongClockIsRefused"}, expected: `a wrong clock obtained a grant`,
@@ -61,7 +61,7 @@ var clockSafeguards = []safeguard{
 		name: "time-contradiction", guard: test{"internal/replica/clustertime", "TestRestartedMajorityWaitsForTheHoldoverIfOneNodeHasAnotherTime"}, expected: `wrong time`,
 		edits: []edit{
 			replace("return p.isFinal() && following > contradicting", "return true"),
-			replace("following == 0 && p.wasContested(p.offset, p.maxSkew)", "false"),
+			replace("following == 0 && p.hadMismatch(p.offset, p.maxSkew)", "false"),
 		},
 	},
 	{
@@ -69,12 +69,12 @@ var clockSafeguards = []safeguard{
 		edits: []edit{replace("return p.isFinal() && following > contradicting", "return true")},
 	},
 	{
-		name: "time-contradiction-memory", guard: test{"internal/replica/clustertime", "TestStartedNodesRememberThatTheirClockWasContested"}, expected: `wrong time`,
-		edits: []edit{replace("following == 0 && p.wasContested(p.offset, p.maxSkew)", "false")},
+		name: "time-contradiction-memory", guard: test{"internal/replica/clustertime", "TestStartedNodesRememberThatAMismatchOfTheirClock"}, expected: `wrong time`,
+		edits: []edit{replace("following == 0 && p.hadMismatch(p.offset, p.maxSkew)", "false")},
 	},
 	{
-		name: "time-contradiction-relay", guard: test{"internal/replica/clustertime", "TestContestReachesAStartedNodeThatHearsNoRunningOne"}, expected: `wrong time`,
-		edits: []edit{replace("return a.isContested && ", "return false && ")},
+		name: "time-contradiction-relay", guard: test{"internal/replica/clustertime", "TestMismatchReachesAStartedNodeThatHearsNoRunningOne"}, expected: `wrong time`,
+		edits: []edit{replace("return a.hasMismatch && ", "return false && ")},
 	},
 	{
 		name: "time-grant-limit", guard: test{"internal/replica/lease", "TestRequestFarAheadOfTheClusterTimeIsRefused"}, expected: `a grant is far ahead of the cluster time`,
@@ -86,7 +86,7 @@ var clockSafeguards = []safeguard{
 	},
 	{
 		name: "time-minimum", guard: inSimulation("TestClusterThatIsAheadOfItsClocksStaysUsable/at_a_restart"), expected: `expected success: .* put .* after=\d+ -> unavailable`,
-		edits: []edit{replace("c.cover(t, maxGranted, now)", "")},
+		edits: []edit{replace("c.forward(t, maxGranted, now)", "")},
 	},
 	{
 		name: "time-minimum-spreads", guard: test{"internal/replica/clustertime", "TestCeilingFarAheadOnOneNodeAdvancesEveryNodeUntilTheClocksCatchUp"}, expected: `a node is behind the ceiling`,

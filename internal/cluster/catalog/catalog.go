@@ -41,8 +41,8 @@ type Config struct {
 	Retention time.Duration
 	// GCInterval is the running time between advances of the safe point.
 	GCInterval time.Duration
-	// CoverTimestamp is clustertime.Clock.Cover.
-	CoverTimestamp func(issued hlc.Timestamp)
+	// ForwardClock is clustertime.Clock.Forward.
+	ForwardClock func(issued hlc.Timestamp)
 	// MaxClockSkew bounds the difference between the clocks of any two leaders.
 	MaxClockSkew time.Duration
 	// HasRestarted is false during the first run of the node's data directory.

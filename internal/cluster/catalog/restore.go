@@ -48,7 +48,7 @@ func (c *Catalog) Restore(ctx context.Context, after hlc.Timestamp, request *wir
 
 // raiseAllShards returns a timestamp above issued that every shard has reached. The backup's cluster may have been ahead of this one's clocks.
 func (c *Catalog) raiseAllShards(ctx context.Context, issued hlc.Timestamp) (hlc.Timestamp, error) {
-	c.config.CoverTimestamp(issued)
+	c.config.ForwardClock(issued)
 	for {
 		reached, err := c.config.Router.ReadFreshTimestamp(ctx, keyspace.FullSpan(), issued)
 		// A node refuses the timestamp until the cluster's new time has reached it (T7).

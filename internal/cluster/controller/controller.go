@@ -50,8 +50,8 @@ type Config struct {
 	Retention time.Duration
 	// GCInterval is the time between advances of the safe point.
 	GCInterval time.Duration
-	// CoverTimestamp is clustertime.Clock.Cover.
-	CoverTimestamp func(issued hlc.Timestamp)
+	// ForwardClock is clustertime.Clock.Forward.
+	ForwardClock func(issued hlc.Timestamp)
 	// MaxClockSkew is the store's bound. The safe point stays that much further behind.
 	MaxClockSkew time.Duration
 	// RepairDelay is how long a node is not live before its replicas are rebuilt elsewhere.

@@ -51,7 +51,7 @@ type termState struct {
 func startTerm(ctx context.Context, config Config, term uint64, timeout *catalog.RequestTimeout) (*termState, error) {
 	acquired, err := catalog.Acquire(ctx, catalog.Config{
 		Router: config.Router, Runtime: config.Runtime, Clock: config.Clock, Logger: config.Logger, RequestTimeout: timeout,
-		Retention: config.Retention, GCInterval: config.GCInterval, MaxClockSkew: config.MaxClockSkew, CoverTimestamp: config.CoverTimestamp,
+		Retention: config.Retention, GCInterval: config.GCInterval, MaxClockSkew: config.MaxClockSkew, ForwardClock: config.ForwardClock,
 		HasRestarted: config.HasRestarted,
 	}, term, config.Plan)
 	if err != nil {

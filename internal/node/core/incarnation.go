@@ -205,7 +205,7 @@ func (c *incarnation) startControl() {
 		MaxClockSkew:    config.MaxClockSkew,
 		RepairDelay:     config.RepairDelay,
 		Policy:          config.Placement,
-		CoverTimestamp:  c.clock.Cover,
+		ForwardClock:    c.clock.Forward,
 		HasRestarted:    c.node.directory.HasRestarted(),
 		CheckAddress:    c.node.membership.CheckAddress,
 		ProbeStandalone: c.node.membership.ProbeStandalone,

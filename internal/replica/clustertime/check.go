@@ -65,7 +65,7 @@ func (c *Clock) runCheck(t *timeline, now hlc.Reading) (targets []keyspace.NodeI
 func (c *Clock) concludeFromSample(t *timeline, p *poll, now hlc.Reading) {
 	isVerified, isComplete := c.isVerified(t, now), len(p.answers) == len(p.nodes)
 	switch {
-	case p.hasDissent():
+	case p.hasAnyMismatch():
 	case (isComplete || (isVerified && p.hasWaited())) && 2*p.sumAnswers(p.followsWall).count > len(p.nodes):
 		c.acceptOffset(t, p, c.approachWall(t, p, now), now)
 		return
@@ -78,19 +78,19 @@ func (c *Clock) concludeFromSample(t *timeline, p *poll, now hlc.Reading) {
 // concludeFromCluster keeps the last result while too few nodes answer, so a partition does not stop a clock that has not stepped.
 func (c *Clock) concludeFromCluster(t *timeline, p *poll, now hlc.Reading) {
 	if t.acceptedOffset == 0 {
-		p.recordContest()
+		p.recordMismatch()
 	}
 	agreeing, disagreeing := p.compareWalls()
-	if disagreeing.count >= agreeing.count && (p.isFinal() || p.isRefuted(agreeing, disagreeing)) {
+	if disagreeing.count >= agreeing.count && (p.isFinal() || p.isOutvoted(agreeing, disagreeing)) {
 		c.stableSince = now.Monotonic
 	}
-	if p.isRefuted(agreeing, disagreeing) {
+	if p.isOutvoted(agreeing, disagreeing) {
 		// safeguard: T6-drift
 		t.isVerified, c.nextCheckAt = false, now.Monotonic+p.getRetryInterval()
-		if p.isRefuted(p.compareTimes(t.acceptedOffset)) {
-			// The node keeps the time that refuted it. Otherwise a partition would leave its wall clock uncontested.
+		if p.isOutvoted(p.compareTimes(t.acceptedOffset)) {
+			// The node keeps the time that outvoted it. Otherwise a partition would hide the mismatch of its wall clock.
 			// safeguard: T6-drift
-			t.acceptedOffset, t.verifiedOffset, t.heldCorrection = p.findRefutingOffset(), 0, 0
+			t.acceptedOffset, t.verifiedOffset, t.heldCorrection = p.findMajorityOffset(), 0, 0
 		}
 		return
 	}
@@ -105,8 +105,8 @@ func (c *Clock) concludeFromCluster(t *timeline, p *poll, now hlc.Reading) {
 		}
 	}
 	// Outside a holdover the node stamps with its wall clock, which may have drifted from acceptedOffset since the last result.
-	isStampDisputed := c.isVerified(t, now) && t.heldCorrection == 0 && disagreeing.count >= agreeing.count && p.isTimeDisputed(p.offset)
-	if t.isVerified && p.isFinal() && (isStampDisputed || p.isTimeDisputed(t.acceptedOffset)) {
+	hasIssuedTimeMismatch := c.isVerified(t, now) && t.heldCorrection == 0 && disagreeing.count >= agreeing.count && p.hasTimeMismatch(p.offset)
+	if t.isVerified && p.isFinal() && (hasIssuedTimeMismatch || p.hasTimeMismatch(t.acceptedOffset)) {
 		t.isVerified, c.nextQueryAt = false, 0
 	}
 }
@@ -132,7 +132,7 @@ func (c *Clock) chooseOffset(t *timeline, p *poll, now hlc.Reading) time.Duratio
 	switch {
 	case held != 0 && (held-p.offset).Abs() > p.maxSkew:
 		return held
-	case held != 0 || p.isWallUncontested() || p.isWallInUse():
+	case held != 0 || p.isWallAcceptable() || p.isWallInUse():
 		return c.approachWall(t, p, now)
 	}
 	return 0

@@ -65,7 +65,7 @@ type timeline struct {
 	// isVerified is set if the last conclusive check passed.
 	isVerified bool
 	// verifiedOffset is that of the last check that passed. acceptedOffset follows it at the rate of a drift, except in a holdover.
-	// acceptedOffset is 0 on a node without a time: before its first conclusive check, and after nodes with no common time have refuted it.
+	// acceptedOffset is 0 on a node without a time: before its first conclusive check, and after nodes with no common time have outvoted it.
 	verifiedOffset, acceptedOffset time.Duration
 	// heldCorrection is acceptedOffset less verifiedOffset in a holdover, and otherwise 0.
 	heldCorrection time.Duration
@@ -99,7 +99,7 @@ type Clock struct {
 	checkedOffset, nextCheckAt time.Duration
 	nextQueryAt                time.Duration
 	tickedAt, acceptedAt       time.Duration
-	// stableSince is the last step, pause or disputed check. stableOffset follows the offset since then, at the rate of a drift.
+	// stableSince is the last step, pause or check with a mismatch. stableOffset follows the offset since then, at the rate of a drift.
 	stableSince, stableOffset time.Duration
 	// maxMedianOffset bounds the offset of the cluster's median wall clock, as of the last check that passed.
 	maxMedianOffset time.Duration
@@ -165,7 +165,7 @@ func (c *Clock) Tick(maxGranted hlc.Timestamp) (query *wire.ClockMessage, target
 		maxLag := max(c.maxMedianOffset-now.Offset(), 0)
 		if c.isVerified(t, now) && maxGranted.Sub(now.Timestamp()) > c.config.MaxCeilingLead+maxLag {
 			// safeguard: time-minimum
-			c.cover(t, maxGranted, now)
+			c.forward(t, maxGranted, now)
 		}
 	})
 	return query, targets
@@ -189,10 +189,10 @@ func (c *Clock) newAnswer(t *timeline, now hlc.Reading) *wire.ClockMessage_Answe
 	if !c.isInterrupted(now) {
 		answer.StableDuration = int64(now.Monotonic - c.stableSince)
 	}
-	if answer.HasNoTime && c.sample.wasContested(now.Offset(), c.config.MaxClockSkew) {
-		answer.MinContestingTime = int64(now.Monotonic + c.sample.contestingTime.Low)
-		answer.MaxContestingTime = int64(now.Monotonic + c.sample.contestingTime.High)
-		answer.ContestingNodeId = uint64(c.sample.contestingNode)
+	if answer.HasNoTime && c.sample.hadMismatch(now.Offset(), c.config.MaxClockSkew) {
+		answer.MinMismatchTime = int64(now.Monotonic + c.sample.mismatchTime.Low)
+		answer.MaxMismatchTime = int64(now.Monotonic + c.sample.mismatchTime.High)
+		answer.MismatchNodeId = uint64(c.sample.mismatchNode)
 	}
 	return answer
 }
@@ -215,13 +215,13 @@ func (c *Clock) Receive(node keyspace.NodeID, message *wire.ClockMessage) (answe
 	return answer
 }
 
-// Cover advances the cluster's time until issued passes as a session timestamp (T7).
+// Forward advances the cluster's time until issued passes as a session timestamp (T7).
 // It must be a timestamp that a cluster has issued, never one that only a client claims.
-func (c *Clock) Cover(issued hlc.Timestamp) {
-	c.updateTimeline(func(t *timeline, now hlc.Reading) { c.cover(t, issued, now) })
+func (c *Clock) Forward(issued hlc.Timestamp) {
+	c.updateTimeline(func(t *timeline, now hlc.Reading) { c.forward(t, issued, now) })
 }
 
-func (c *Clock) cover(t *timeline, issued hlc.Timestamp, now hlc.Reading) {
+func (c *Clock) forward(t *timeline, issued hlc.Timestamp, now hlc.Reading) {
 	c.adoptMinimum(t, time.Duration(issued.UnixMilli()+1)*time.Millisecond-c.config.MaxClockSkew, now)
 }
 

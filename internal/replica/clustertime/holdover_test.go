@@ -160,7 +160,7 @@ func TestAllNodesFollowAStepWithinOneRetry(t *testing.T) {
 	}
 }
 
-func TestDisputedClockIsNotFollowedWhenItsPeersGoSilent(t *testing.T) {
+func TestMismatchedClockIsNotFollowedWhenItsPeersGoSilent(t *testing.T) {
 	for _, zoneSizes := range [][]int{{1, 1}, {1, 1, 2}} {
 		c := newZonedCluster(zoneSizes...)
 		wrong := c.nodes[:len(c.nodes)/2]
@@ -206,7 +206,7 @@ func TestCommonDriftIsFollowed(t *testing.T) {
 	}
 }
 
-func TestRefutedNodesKeepTheClusterTimeInAPartition(t *testing.T) {
+func TestOutvotedNodesKeepTheClusterTimeInAPartition(t *testing.T) {
 	c := newZonedCluster(2, 2, 11)
 	wrong := c.nodes[:4]
 	setWallOffsets(wrong, time.Hour)
@@ -221,7 +221,7 @@ func TestRefutedNodesKeepTheClusterTimeInAPartition(t *testing.T) {
 	require.Empty(t, c.listUnverified())
 }
 
-func TestStartedNodesRememberThatTheirClockWasContested(t *testing.T) {
+func TestStartedNodesRememberThatAMismatchOfTheirClock(t *testing.T) {
 	for _, zoneSizes := range [][]int{{1, 1}, {1, 1, 1}} {
 		c := newZonedCluster(zoneSizes...)
 		setWallOffsets(c.nodes[1:], time.Hour)
@@ -257,7 +257,7 @@ func TestSmallStepAfterAPartitionDoesNotAddToTheErrorAtStart(t *testing.T) {
 	require.Zero(t, node.Read().Correction, "the node is in a holdover")
 }
 
-func TestSlowNodeContestsTheClockOfStartedNodes(t *testing.T) {
+func TestSlowNodeContradictsTheClockOfStartedNodes(t *testing.T) {
 	c := newZonedCluster(1, 1, 1)
 	c.run(time.Second)
 	setWallOffsets(c.nodes[1:], time.Hour)
@@ -302,7 +302,7 @@ func TestDriftFromTheOnlyAnsweringPeerEndsTheVerificationAtTheBound(t *testing.T
 	require.True(t, drifting.Read().IsUnverified)
 }
 
-func TestContestedNodesAcceptOnlyTheTimeThatContestedThem(t *testing.T) {
+func TestNodesWithAMismatchAcceptOnlyTheTimeThatCausedIt(t *testing.T) {
 	c := newZonedCluster(1, 1, 1)
 	c.run(time.Second)
 	started := c.nodes[1:]

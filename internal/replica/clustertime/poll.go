@@ -76,9 +76,9 @@ func (p *poll) confirmsWall(a answer) bool {
 func (p *poll) contradictsWall(a answer) bool { return a.hasTime && !p.followsWall(a) }
 
 // removeAmbiguousAnswers counts a node as silent if its round trip leaves open whether it agrees
-// with the local wall clock or only with one that disputes it. It would otherwise count for both sides.
+// with the local wall clock or only with one that mismatches it. It would otherwise count for both sides.
 func (p *poll) removeAmbiguousAnswers() {
-	// These bound the nearest disputing clock in each direction.
+	// These bound the nearest mismatching clock in each direction.
 	behind, ahead := time.Duration(math.MinInt64), time.Duration(math.MaxInt64)
 	for _, answer := range p.answers {
 		switch {
@@ -107,8 +107,8 @@ func (p *poll) compareTimes(offset time.Duration) (agreeing, disagreeing tally) 
 		p.sumAnswers(func(a answer) bool { return a.hasTime && !a.accepted.Admits(offset, p.maxSkew) })
 }
 
-// isTimeDisputed reports whether at least as many nodes stamp with another time as with that of offset.
-func (p *poll) isTimeDisputed(offset time.Duration) bool {
+// hasTimeMismatch reports whether at least as many nodes stamp with another time as with that of offset.
+func (p *poll) hasTimeMismatch(offset time.Duration) bool {
 	same, other := p.compareTimes(offset)
 	return other.count >= same.count
 }
@@ -124,13 +124,13 @@ func (p *poll) isQuorum(own, other tally) bool {
 	return own.count > other.count && zoneExcess > -weightTolerance && (2*own.count > len(p.nodes) || (p.hasWaited() && isRemainder))
 }
 
-// isRefuted needs no zones: most nodes suffice to stop a clock.
-func (p *poll) isRefuted(agreeing, disagreeing tally) bool {
+// isOutvoted needs no zones: most nodes suffice to stop a clock.
+func (p *poll) isOutvoted(agreeing, disagreeing tally) bool {
 	return 2*disagreeing.count > len(p.nodes) || p.isQuorum(disagreeing, agreeing)
 }
 
-// hasDissent reports whether any node, this one included, has another wall clock or stamps with another time.
-func (p *poll) hasDissent() bool {
+// hasAnyMismatch reports whether any node, this one included, has another wall clock or stamps with another time.
+func (p *poll) hasAnyMismatch() bool {
 	return slices.ContainsFunc(p.answers, func(a answer) bool { return !p.hasSameWall(a) || p.contradictsWall(a) })
 }
 
@@ -144,11 +144,11 @@ func (p *poll) isWallEstablished() bool {
 	return 2*count > len(p.nodes) || (2*count == len(p.nodes) && count == len(p.answers) && p.hasWaited())
 }
 
-// isWallUncontested reports whether the nodes that stamp with another time are outnumbered or absent, as after a start of all nodes.
-func (p *poll) isWallUncontested() bool {
+// isWallAcceptable reports whether the nodes that stamp with another time are outnumbered or absent, as after a start of all nodes.
+func (p *poll) isWallAcceptable() bool {
 	following, contradicting := p.sumAnswers(p.followsWall).count, p.sumAnswers(p.contradictsWall).count
 	// safeguard: time-contradiction, time-contradiction-memory
-	if following == 0 && p.wasContested(p.offset, p.maxSkew) {
+	if following == 0 && p.hadMismatch(p.offset, p.maxSkew) {
 		return false // The silence of the contradicting node does not make this clock right.
 	}
 	keptRunning := func(a answer) bool { return a.hasTime && !a.isStarted }
@@ -162,24 +162,24 @@ func (p *poll) isWallUncontested() bool {
 	return p.isFinal() && following > contradicting
 }
 
-// hasQuorumWaited reports whether each node of a quorum has had startTimeout in which to hear a contest.
+// hasQuorumWaited reports whether each node of a quorum has had startTimeout in which to hear of a mismatch.
 func (p *poll) hasQuorumWaited() bool {
 	_, disagreeing := p.compareWalls()
 	waited := p.sumAnswers(func(a answer) bool { return p.hasSameWall(a) && a.stableDuration >= startTimeout })
 	return p.waitDuration >= startTimeout && p.isQuorum(waited, disagreeing)
 }
 
-// recordContest remembers a time that contradicts the local wall clock. Only another node with that clock may have heard it.
-func (p *poll) recordContest() {
+// recordMismatch remembers a time that contradicts the local wall clock. Only another node with that clock may have heard it.
+func (p *poll) recordMismatch() {
 	isRelayed := func(a answer) bool {
 		// safeguard: time-contradiction-relay
-		return a.isContested && p.hasSameWall(a) && !a.contestingTime.Admits(p.offset, p.maxSkew) &&
-			slices.ContainsFunc(p.nodes, func(node sampledNode) bool { return node.id == a.contestingNode })
+		return a.hasMismatch && p.hasSameWall(a) && !a.mismatchTime.Admits(p.offset, p.maxSkew) &&
+			slices.ContainsFunc(p.nodes, func(node sampledNode) bool { return node.id == a.mismatchNode })
 	}
 	if index := slices.IndexFunc(p.answers, p.contradictsWall); index >= 0 {
-		p.contestedOffset, p.contestingTime, p.contestingNode = p.offset, p.answers[index].accepted, p.answers[index].contestingNode
-	} else if index := slices.IndexFunc(p.answers, isRelayed); index >= 0 && !p.wasContested(p.offset, p.maxSkew) {
-		p.contestedOffset, p.contestingTime, p.contestingNode = p.offset, p.answers[index].contestingTime, p.answers[index].contestingNode
+		p.mismatchOffset, p.mismatchTime, p.mismatchNode = p.offset, p.answers[index].accepted, p.answers[index].mismatchNode
+	} else if index := slices.IndexFunc(p.answers, isRelayed); index >= 0 && !p.hadMismatch(p.offset, p.maxSkew) {
+		p.mismatchOffset, p.mismatchTime, p.mismatchNode = p.offset, p.answers[index].mismatchTime, p.answers[index].mismatchNode
 	}
 }
 
@@ -220,10 +220,10 @@ func (p *poll) findHeldOffset(own time.Duration) time.Duration {
 	return 0
 }
 
-// findRefutingOffset returns the offset with which enough nodes stamp to refute any other, or 0.
-func (p *poll) findRefutingOffset() time.Duration {
+// findMajorityOffset returns the offset with which enough nodes stamp to outvote any other, or 0.
+func (p *poll) findMajorityOffset() time.Duration {
 	median := p.findMedianOffset(func(a answer) bool { return a.hasTime })
-	if same, other := p.compareTimes(median); p.isRefuted(other, same) {
+	if same, other := p.compareTimes(median); p.isOutvoted(other, same) {
 		return median
 	}
 	return 0

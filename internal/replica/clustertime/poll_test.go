@@ -17,13 +17,13 @@ func TestStartedNodeNeedsMoreFollowingThanContradictingNodes(t *testing.T) {
 		return answer{measurement: measurement{wall: estimate, accepted: estimate, hasTime: hasTime}}
 	}
 	started, following, contradicting := makeAnswer(localOffset, false), makeAnswer(localOffset, true), makeAnswer(otherOffset, true)
-	isUncontested := func(nodeCount int, answers ...answer) bool {
+	isAcceptable := func(nodeCount int, answers ...answer) bool {
 		p := poll{sample: &sample{nodes: make([]sampledNode, nodeCount)}, answers: answers, offset: localOffset, maxSkew: testMaxClockSkew}
-		return p.isWallUncontested()
+		return p.isWallAcceptable()
 	}
-	require.False(t, isUncontested(3, started, following, contradicting), "accepted the clock in a tie")
-	require.False(t, isUncontested(5, started, following, following, contradicting), "accepted the clock before the last answer")
-	require.True(t, isUncontested(4, started, following, following, contradicting))
+	require.False(t, isAcceptable(3, started, following, contradicting), "accepted the clock in a tie")
+	require.False(t, isAcceptable(5, started, following, following, contradicting), "accepted the clock before the last answer")
+	require.True(t, isAcceptable(4, started, following, following, contradicting))
 }
 
 func TestSlowAnswerDoesNotDecideBetweenTwoClocksThatItAdmits(t *testing.T) {
@@ -33,10 +33,10 @@ func TestSlowAnswerDoesNotDecideBetweenTwoClocksThatItAdmits(t *testing.T) {
 		otherOffset, slowOffset time.Duration
 		isQuorum                bool
 	}{
-		"the others are ahead":    {otherOffset: 3 * time.Second, slowOffset: 400 * time.Millisecond},
-		"the others are behind":   {otherOffset: -2 * time.Second, slowOffset: -3300 * time.Millisecond},
-		"it refutes the others":   {otherOffset: time.Hour, isQuorum: true},
-		"no other clock disputes": {isQuorum: true},
+		"the others are ahead":   {otherOffset: 3 * time.Second, slowOffset: 400 * time.Millisecond},
+		"the others are behind":  {otherOffset: -2 * time.Second, slowOffset: -3300 * time.Millisecond},
+		"it outvotes the others": {otherOffset: time.Hour, isQuorum: true},
+		"no other clock differs": {isQuorum: true},
 	} {
 		c := newTestCluster(5, 3)
 		s, now := &sample{}, hlc.Reading{Wall: time.Hour, Monotonic: time.Hour}
@@ -62,7 +62,7 @@ func TestSlowAnswerAloneDoesNotConfirmTheClockOfStartedNodes(t *testing.T) {
 		running := answer{measurement: measurement{wall: estimate, accepted: estimate, hasTime: true}}
 		s := &sample{nodes: make([]sampledNode, 3), waitDuration: startTimeout}
 		p := poll{sample: s, answers: []answer{started, started, running}, offset: offset, maxSkew: testMaxClockSkew}
-		require.Equal(t, expected, p.isWallUncontested(), "with a round trip of %v", roundTrip)
+		require.Equal(t, expected, p.isWallAcceptable(), "with a round trip of %v", roundTrip)
 	}
 }
 
@@ -74,5 +74,5 @@ func TestSlowAnswerOfAStartedNodeDelaysNoStart(t *testing.T) {
 	s.record(2, started, now.Monotonic, now)
 	s.record(3, started, now.Monotonic-time.Second, now)
 	s.record(3, &wire.ClockMessage_Answer{Wall: started.Wall, Accepted: started.Accepted}, now.Monotonic-time.Second, now)
-	require.True(t, s.makePoll(newMeasurement(started, now.Monotonic, now), now, testMaxClockSkew).isWallUncontested())
+	require.True(t, s.makePoll(newMeasurement(started, now.Monotonic, now), now, testMaxClockSkew).isWallAcceptable())
 }

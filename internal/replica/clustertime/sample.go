@@ -21,10 +21,10 @@ type measurement struct {
 	wall, accepted hlc.OffsetEstimate
 	hasTime        bool
 	stableDuration time.Duration
-	// contestingTime and contestingNode are those of the node's sample, if isContested. Otherwise contestingNode is the node itself.
-	contestingTime hlc.OffsetEstimate
-	contestingNode keyspace.NodeID
-	isContested    bool
+	// mismatchTime and mismatchNode are those of the node's sample, if hasMismatch. Otherwise mismatchNode is the node itself.
+	mismatchTime hlc.OffsetEstimate
+	mismatchNode keyspace.NodeID
+	hasMismatch  bool
 }
 
 func newMeasurement(answer *wire.ClockMessage_Answer, askedAt time.Duration, now hlc.Reading) measurement {
@@ -34,10 +34,10 @@ func newMeasurement(answer *wire.ClockMessage_Answer, askedAt time.Duration, now
 		wall:     hlc.EstimateOffset(time.Duration(answer.Wall), roundTrip, now),
 		accepted: hlc.EstimateOffset(time.Duration(answer.Accepted), roundTrip, now),
 		hasTime:  !answer.HasNoTime, stableDuration: time.Duration(answer.StableDuration),
-		isContested: answer.MinContestingTime != 0, contestingNode: keyspace.NodeID(answer.ContestingNodeId),
-		contestingTime: hlc.OffsetEstimate{
-			Low:  hlc.EstimateOffset(time.Duration(answer.MinContestingTime), roundTrip, now).Low,
-			High: hlc.EstimateOffset(time.Duration(answer.MaxContestingTime), roundTrip, now).High,
+		hasMismatch: answer.MinMismatchTime != 0, mismatchNode: keyspace.NodeID(answer.MismatchNodeId),
+		mismatchTime: hlc.OffsetEstimate{
+			Low:  hlc.EstimateOffset(time.Duration(answer.MinMismatchTime), roundTrip, now).Low,
+			High: hlc.EstimateOffset(time.Duration(answer.MaxMismatchTime), roundTrip, now).High,
 		},
 	}
 }
@@ -53,11 +53,11 @@ type sample struct {
 	seed uint64
 	// isSoleVoter is set if this node alone is the majority of a shard. Otherwise one node of two needs the other anyway.
 	isSoleVoter bool
-	// contestedOffset is the last offset of the local wall clock that a peer's time contradicted while this node had none, or 0.
-	contestedOffset time.Duration
-	// contestingTime is the time of that peer, which is contestingNode. The contest ends when that node leaves the cluster.
-	contestingTime hlc.OffsetEstimate
-	contestingNode keyspace.NodeID
+	// mismatchOffset is the last offset of the local wall clock that a peer's time contradicted while this node had none, or 0.
+	mismatchOffset time.Duration
+	// mismatchTime is the time of that peer, which is mismatchNode. The mismatch ends when that node leaves the cluster.
+	mismatchTime hlc.OffsetEstimate
+	mismatchNode keyspace.NodeID
 	// startedNodes have answered without a time during this check.
 	startedNodes map[keyspace.NodeID]bool
 	// nodes starts with this node. Unless isPartial, it is the whole cluster, which isWidened requires for the rest of the check.
@@ -76,17 +76,17 @@ func (s *sample) restart(now hlc.Reading) {
 	s.nodes, s.isWidened, s.waitDuration, s.startedNodes = s.nodes[:0], false, 0, map[keyspace.NodeID]bool{}
 }
 
-// wasContested reports whether a node's time has contradicted the wall clock, which has offset and has not changed to that time since.
-func (s *sample) wasContested(offset, maxSkew time.Duration) bool {
-	return s.contestedOffset != 0 && ((offset-s.contestedOffset).Abs() <= maxSkew || !s.contestingTime.Admits(offset, maxSkew))
+// hadMismatch reports whether a node's time has contradicted the wall clock, which has offset and has not changed to that time since.
+func (s *sample) hadMismatch(offset, maxSkew time.Duration) bool {
+	return s.mismatchOffset != 0 && ((offset-s.mismatchOffset).Abs() <= maxSkew || !s.mismatchTime.Admits(offset, maxSkew))
 }
 
 // drawNodes selects self and, from each zone in turn, nodes in an order that the seed determines. It returns all but self.
 func (s *sample) drawNodes(self keyspace.NodeID, members []*wire.Node) (others []keyspace.NodeID) {
 	s.nodes = s.nodes[:0]
 	members = slices.Clone(members)
-	if !slices.ContainsFunc(members, func(member *wire.Node) bool { return member.Id == uint64(s.contestingNode) }) {
-		s.contestedOffset = 0
+	if !slices.ContainsFunc(members, func(member *wire.Node) bool { return member.Id == uint64(s.mismatchNode) }) {
+		s.mismatchOffset = 0
 	}
 	//nolint:forbidigo // The seed is from the caller.
 	rand.New(rand.NewPCG(s.seed, 0)).Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
@@ -120,7 +120,7 @@ func (s *sample) getRetryInterval() time.Duration {
 func (s *sample) record(node keyspace.NodeID, answer *wire.ClockMessage_Answer, askedAt time.Duration, now hlc.Reading) {
 	if askedAt >= max(s.startedAt, s.measurements[node].askedAt) && askedAt <= now.Monotonic && s.measurements != nil {
 		measured := newMeasurement(answer, askedAt, now)
-		measured.contestingNode = cmp.Or(measured.contestingNode, node)
+		measured.mismatchNode = cmp.Or(measured.mismatchNode, node)
 		s.measurements[node], s.startedNodes[node] = measured, s.startedNodes[node] || answer.HasNoTime
 	}
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/driftproof/driftproof/internal/testing/knownissue"
 )
 
-func TestContestReachesAStartedNodeThatHearsNoRunningOne(t *testing.T) {
+func TestMismatchReachesAStartedNodeThatHearsNoRunningOne(t *testing.T) {
 	for _, zoneSize := range []int{1, 2, 10} {
 		c := newZonedCluster(zoneSize, zoneSize, zoneSize)
 		for index, node := range c.nodes[:2*zoneSize] {
@@ -147,15 +147,15 @@ func TestStartedOutlierOfThreeRecoversOnceItsClockIsCorrected(t *testing.T) {
 	}
 }
 
-func TestContestEndsWhenItsNodeLeavesTheCluster(t *testing.T) {
+func TestMismatchEndsWhenItsNodeLeavesTheCluster(t *testing.T) {
 	c := newZonedCluster(1, 1, 1)
-	contesting := c.nodes[2]
+	mismatching := c.nodes[2]
 	for index, node := range c.nodes[:2] {
 		node.wallOffset, node.partition, node.isBridge = time.Hour, 1, index == 0
 		node.restart()
 	}
 	c.run(time.Second)
-	contesting.partition, c.nodes[0].isBridge = 2, false
+	mismatching.partition, c.nodes[0].isBridge = 2, false
 	c.run(2 * startTimeout)
 	require.Subset(t, c.listUnverified(), []int{0, 1}, "the node is only silent")
 	c.members = c.members[:2]

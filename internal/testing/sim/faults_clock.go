@@ -33,7 +33,7 @@ func (s *swarm) stepClockBeyondBound() {
 }
 
 // stepClocksOfShardMajority gives two members of one shard the same error, if they are a minority of the cluster.
-// They agree with each other, so only the sample of the cluster refutes them (T6).
+// They agree with each other, so only the sample of the cluster outvotes them (T6).
 func (s *swarm) stepClocksOfShardMajority() {
 	routes := s.ListRoutes()
 	if len(routes) == 0 || len(s.Nodes) < 5 || (len(s.Nodes) == 5 && s.config.ZoneCount > 1) {
@@ -74,7 +74,7 @@ const holdoverTimeout = 80 * time.Second
 // isAwaitingHoldover reports whether a node has started during a holdover, and too few nodes hold the earlier time for it to join that (T6).
 func (c *Cluster) isAwaitingHoldover() bool {
 	var holdingCount, startedCount int
-	var isContested bool // A started node remembers the earlier time after the last node that held it has restarted.
+	var hasMismatch bool // A started node remembers the earlier time after the last node that held it has restarted.
 	for _, node := range c.Nodes {
 		if !node.IsOpen() {
 			continue
@@ -83,12 +83,12 @@ func (c *Cluster) isAwaitingHoldover() bool {
 		switch answer := node.instance.components.Clock.Receive(0, &wire.ClockMessage{MinimumWall: math.MaxInt64}).Answer; {
 		case answer.HasNoTime:
 			startedCount++
-			isContested = isContested || answer.MinContestingTime != 0
+			hasMismatch = hasMismatch || answer.MinMismatchTime != 0
 		case time.Duration(answer.Accepted-answer.Wall).Abs() > maxClockSkew:
 			holdingCount++
 		default:
 			return false
 		}
 	}
-	return c.commonStepAt != 0 && (holdingCount > 0 || isContested) && startedCount >= holdingCount
+	return c.commonStepAt != 0 && (holdingCount > 0 || hasMismatch) && startedCount >= holdingCount
 }
