@@ -233,7 +233,7 @@ type ReplicaProgress struct {
 	// The result of the last change of members in those entries, if there is one.
 	LoggedShard *Descriptor `protobuf:"bytes,6,opt,name=logged_shard,json=loggedShard,proto3" json:"logged_shard,omitempty"`
 	// The node keeps these keys without a replica. shard is the former replica's descriptor, with their span.
-	IsRemainder   bool `protobuf:"varint,7,opt,name=is_remainder,json=isRemainder,proto3" json:"is_remainder,omitempty"`
+	IsOrphaned    bool `protobuf:"varint,7,opt,name=is_orphaned,json=isOrphaned,proto3" json:"is_orphaned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -310,35 +310,35 @@ func (x *ReplicaProgress) GetLoggedShard() *Descriptor {
 	return nil
 }
 
-func (x *ReplicaProgress) GetIsRemainder() bool {
+func (x *ReplicaProgress) GetIsOrphaned() bool {
 	if x != nil {
-		return x.IsRemainder
+		return x.IsOrphaned
 	}
 	return false
 }
 
-// Remainders is an engine's record of the keys that belong to none of its replicas.
-type Remainders struct {
+// OrphanedSpans is an engine's record of the keys that belong to none of its replicas.
+type OrphanedSpans struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Spans         []*ReplicaProgress     `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Remainders) Reset() {
-	*x = Remainders{}
+func (x *OrphanedSpans) Reset() {
+	*x = OrphanedSpans{}
 	mi := &file_internal_wire_rebuild_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Remainders) String() string {
+func (x *OrphanedSpans) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Remainders) ProtoMessage() {}
+func (*OrphanedSpans) ProtoMessage() {}
 
-func (x *Remainders) ProtoReflect() protoreflect.Message {
+func (x *OrphanedSpans) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_wire_rebuild_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -350,12 +350,12 @@ func (x *Remainders) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Remainders.ProtoReflect.Descriptor instead.
-func (*Remainders) Descriptor() ([]byte, []int) {
+// Deprecated: Use OrphanedSpans.ProtoReflect.Descriptor instead.
+func (*OrphanedSpans) Descriptor() ([]byte, []int) {
 	return file_internal_wire_rebuild_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *Remainders) GetSpans() []*ReplicaProgress {
+func (x *OrphanedSpans) GetSpans() []*ReplicaProgress {
 	if x != nil {
 		return x.Spans
 	}
@@ -733,7 +733,7 @@ func (x *ExcludedReplicas) GetEndReplicaId() uint64 {
 // RebuildStep is a request to one node. One with at most a cursor asks for its ReplicaInventory.
 type RebuildStep struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The replica to change, at the generation that it must have. Unset for a new shard that is empty, or takes a remainder.
+	// The replica to change, at the generation that it must have. Unset for a new shard that is empty, or takes an orphaned span.
 	Survivor *Descriptor `protobuf:"bytes,1,opt,name=survivor,proto3" json:"survivor,omitempty"`
 	// Treat the survivor's log as committed, up to an entry that removes the survivor.
 	CommitLog bool `protobuf:"varint,2,opt,name=commit_log,json=commitLog,proto3" json:"commit_log,omitempty"`
@@ -901,7 +901,7 @@ const file_internal_wire_rebuild_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\v2\".driftproof.internal.v1.DescriptorR\x05shard\x12C\n" +
 	"\bsurvivor\x18\x02 \x01(\v2'.driftproof.internal.v1.ReplicaProgressR\bsurvivor\x12!\n" +
 	"\ftenant_names\x18\x03 \x03(\tR\vtenantNames\x125\n" +
-	"\x06fences\x18\x04 \x03(\v2\x1d.driftproof.internal.v1.FenceR\x06fences\"\xc6\x02\n" +
+	"\x06fences\x18\x04 \x03(\v2\x1d.driftproof.internal.v1.FenceR\x06fences\"\xc4\x02\n" +
 	"\x0fReplicaProgress\x128\n" +
 	"\x05shard\x18\x01 \x01(\v2\".driftproof.internal.v1.DescriptorR\x05shard\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12>\n" +
@@ -910,10 +910,10 @@ const file_internal_wire_rebuild_proto_rawDesc = "" +
 	"\x05stamp\x18\x04 \x01(\x06R\x05stamp\x12 \n" +
 	"\fhas_log_tail\x18\x05 \x01(\bR\n" +
 	"hasLogTail\x12E\n" +
-	"\flogged_shard\x18\x06 \x01(\v2\".driftproof.internal.v1.DescriptorR\vloggedShard\x12!\n" +
-	"\fis_remainder\x18\a \x01(\bR\visRemainder\"K\n" +
-	"\n" +
-	"Remainders\x12=\n" +
+	"\flogged_shard\x18\x06 \x01(\v2\".driftproof.internal.v1.DescriptorR\vloggedShard\x12\x1f\n" +
+	"\vis_orphaned\x18\a \x01(\bR\n" +
+	"isOrphaned\"N\n" +
+	"\rOrphanedSpans\x12=\n" +
 	"\x05spans\x18\x01 \x03(\v2'.driftproof.internal.v1.ReplicaProgressR\x05spans\"\x8b\x03\n" +
 	"\x10ReplicaInventory\x12C\n" +
 	"\breplicas\x18\x01 \x03(\v2'.driftproof.internal.v1.ReplicaProgressR\breplicas\x12\x14\n" +
@@ -973,7 +973,7 @@ var file_internal_wire_rebuild_proto_goTypes = []any{
 	(*RebuildResult)(nil),         // 1: driftproof.internal.v1.RebuildResult
 	(*RebuiltShard)(nil),          // 2: driftproof.internal.v1.RebuiltShard
 	(*ReplicaProgress)(nil),       // 3: driftproof.internal.v1.ReplicaProgress
-	(*Remainders)(nil),            // 4: driftproof.internal.v1.Remainders
+	(*OrphanedSpans)(nil),         // 4: driftproof.internal.v1.OrphanedSpans
 	(*ReplicaInventory)(nil),      // 5: driftproof.internal.v1.ReplicaInventory
 	(*AttemptedPlan)(nil),         // 6: driftproof.internal.v1.AttemptedPlan
 	(*ReplicaCursor)(nil),         // 7: driftproof.internal.v1.ReplicaCursor
@@ -994,7 +994,7 @@ var file_internal_wire_rebuild_proto_depIdxs = []int32{
 	13, // 4: driftproof.internal.v1.ReplicaProgress.shard:type_name -> driftproof.internal.v1.Descriptor
 	15, // 5: driftproof.internal.v1.ReplicaProgress.last_entry:type_name -> driftproof.internal.v1.EntryID
 	13, // 6: driftproof.internal.v1.ReplicaProgress.logged_shard:type_name -> driftproof.internal.v1.Descriptor
-	3,  // 7: driftproof.internal.v1.Remainders.spans:type_name -> driftproof.internal.v1.ReplicaProgress
+	3,  // 7: driftproof.internal.v1.OrphanedSpans.spans:type_name -> driftproof.internal.v1.ReplicaProgress
 	3,  // 8: driftproof.internal.v1.ReplicaInventory.replicas:type_name -> driftproof.internal.v1.ReplicaProgress
 	10, // 9: driftproof.internal.v1.ReplicaInventory.excluded:type_name -> driftproof.internal.v1.ExcludedReplicas
 	8,  // 10: driftproof.internal.v1.ReplicaInventory.shown_plan:type_name -> driftproof.internal.v1.ShownPlan

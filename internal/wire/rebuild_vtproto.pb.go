@@ -114,7 +114,7 @@ func (m *ReplicaProgress) CloneVT() *ReplicaProgress {
 	r.Stamp = m.Stamp
 	r.HasLogTail = m.HasLogTail
 	r.LoggedShard = m.LoggedShard.CloneVT()
-	r.IsRemainder = m.IsRemainder
+	r.IsOrphaned = m.IsOrphaned
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -126,11 +126,11 @@ func (m *ReplicaProgress) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Remainders) CloneVT() *Remainders {
+func (m *OrphanedSpans) CloneVT() *OrphanedSpans {
 	if m == nil {
-		return (*Remainders)(nil)
+		return (*OrphanedSpans)(nil)
 	}
-	r := new(Remainders)
+	r := new(OrphanedSpans)
 	if rhs := m.Spans; rhs != nil {
 		tmpContainer := make([]*ReplicaProgress, len(rhs))
 		for k, v := range rhs {
@@ -145,7 +145,7 @@ func (m *Remainders) CloneVT() *Remainders {
 	return r
 }
 
-func (m *Remainders) CloneMessageVT() proto.Message {
+func (m *OrphanedSpans) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -591,9 +591,9 @@ func (m *ReplicaProgress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.IsRemainder {
+	if m.IsOrphaned {
 		i--
-		if m.IsRemainder {
+		if m.IsOrphaned {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -655,7 +655,7 @@ func (m *ReplicaProgress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Remainders) MarshalVT() (dAtA []byte, err error) {
+func (m *OrphanedSpans) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -668,12 +668,12 @@ func (m *Remainders) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Remainders) MarshalToVT(dAtA []byte) (int, error) {
+func (m *OrphanedSpans) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Remainders) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *OrphanedSpans) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1336,14 +1336,14 @@ func (m *ReplicaProgress) SizeVT() (n int) {
 		l = m.LoggedShard.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.IsRemainder {
+	if m.IsOrphaned {
 		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
 }
 
-func (m *Remainders) SizeVT() (n int) {
+func (m *OrphanedSpans) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -2257,7 +2257,7 @@ func (m *ReplicaProgress) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 7:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsRemainder", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOrphaned", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -2274,7 +2274,7 @@ func (m *ReplicaProgress) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.IsRemainder = bool(v != 0)
+			m.IsOrphaned = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2297,7 +2297,7 @@ func (m *ReplicaProgress) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Remainders) UnmarshalVT(dAtA []byte) error {
+func (m *OrphanedSpans) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -2320,10 +2320,10 @@ func (m *Remainders) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Remainders: wiretype end group for non-group")
+			return fmt.Errorf("proto: OrphanedSpans: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Remainders: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: OrphanedSpans: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -4373,7 +4373,7 @@ func (m *ReplicaProgress) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 7:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsRemainder", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOrphaned", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -4390,7 +4390,7 @@ func (m *ReplicaProgress) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.IsRemainder = bool(v != 0)
+			m.IsOrphaned = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4413,7 +4413,7 @@ func (m *ReplicaProgress) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Remainders) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *OrphanedSpans) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -4436,10 +4436,10 @@ func (m *Remainders) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Remainders: wiretype end group for non-group")
+			return fmt.Errorf("proto: OrphanedSpans: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Remainders: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: OrphanedSpans: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:

@@ -29,8 +29,8 @@ var (
 	demandFilter     = edit{"demand-filter", "timestamp > now.Timestamp()", "true"}
 	// skipAbsorbCheck removes the second check of S2, which would turn a lost write into a rebuilt node.
 	skipAbsorbCheck = edit{"absorb-check", "own == nil || !own.merge.IsFrozen() || own.descriptor.Generation != right.Generation", "own == nil && false"}
-	// skipRemainder deletes the keys that a replica gives up, which S9 would keep.
-	skipRemainder = edit{"keep-remainder", "slot.replica == nil || gate == nil", "true"}
+	// skipOrphanedSpan deletes the keys that a replica gives up, which S9 would keep.
+	skipOrphanedSpan = edit{"keep-orphaned-span", "slot.replica == nil || gate == nil", "true"}
 	// skipRecovery makes every replica trust its disk (R1 to R3).
 	skipRecovery = edit{"restart-recovery", "m.host.IsSpanConfirmed(m.state.Shard.Span())", "true"}
 	// skipClusterClockCheck leaves only the checks between two nodes (T6).

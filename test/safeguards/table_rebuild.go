@@ -35,7 +35,7 @@ var rebuildSafeguards = []safeguard{
 		edits: []edit{replace("newest.LoggedShard != nil", "false")},
 	},
 	{
-		name: "S9-remainder", guard: inSimulation("TestRebuildUsesTheKeysOfAMissedSplit"), expected: `the keys of the missed split are lost`,
+		name: "S9-orphaned-span", guard: inSimulation("TestRebuildUsesTheKeysOfAMissedSplit"), expected: `the keys of the missed split are lost`,
 		edits: []edit{replace("slot.replica == nil || gate == nil", "true || gate == nil")},
 	},
 	{

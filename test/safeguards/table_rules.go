@@ -150,11 +150,11 @@ var ruleSafeguards = []safeguard{
 	},
 	{
 		name: "S2-sealed-replica-keeps-keys", guard: inSimulation("TestSealedReplicaKeepsItsKeysUntilItIsAbsorbed"), expected: wrongRead,
-		edits: []edit{skipAbsorbCheck, skipRemainder, replace("!s.claims.isAwaited(id) && ", "")},
+		edits: []edit{skipAbsorbCheck, skipOrphanedSpan, replace("!s.claims.isAwaited(id) && ", "")},
 	},
 	{
 		name: "S2-reservation-keeps-keys", guard: inSimulation("TestSealedReplicaKeepsItsKeysDuringASnapshotOfTheLeftShard"), expected: lostWrite,
-		edits: []edit{skipAbsorbCheck, skipRemainder, replace("left.isReserved || ", "")},
+		edits: []edit{skipAbsorbCheck, skipOrphanedSpan, replace("left.isReserved || ", "")},
 	},
 	{
 		name: "S2-flush-before-seal", guard: inSimulation("TestRightShardIsFlushedBeforeItsSeal"), expected: lostWrite,
@@ -166,7 +166,7 @@ var ruleSafeguards = []safeguard{
 	},
 	{
 		name: "S2-frozen-follower", guard: inSimulation("TestFrozenFollowerAnswersNoRead"), expected: wrongRead,
-		edits: []edit{skipRemainder, replace(" && !r.view.IsFrozen", "")},
+		edits: []edit{skipOrphanedSpan, replace(" && !r.view.IsFrozen", "")},
 	},
 	{
 		name: "S2-unclaimed-replica-stays", guard: inSimulation("TestSealedReplicaOutlastsItsClaim"), expected: `gave up ID .* although its disk was intact`,
@@ -174,7 +174,7 @@ var ruleSafeguards = []safeguard{
 	},
 	{
 		name: "S2-overlap-at-startup", guard: inSimulation("TestPowerLossRightAfterSnapshotOfAMergedShard"), expected: wrongRead,
-		edits: []edit{skipRemainder, replace(" || len(s.claims.listOverlapping(descriptor.Span())) > 0", "")},
+		edits: []edit{skipOrphanedSpan, replace(" || len(s.claims.listOverlapping(descriptor.Span())) > 0", "")},
 	},
 	{
 		name: "S2-seal-names-its-lock", guard: inSimulation("TestSealedShardIsAbsorbedOnlyOnce"), expected: wrongRead,

@@ -10,16 +10,16 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// replicaVersion identifies a node's replica or remainder under one descriptor.
+// replicaVersion identifies a node's replica or orphaned span under one descriptor.
 type replicaVersion struct {
 	nodeID, shardID, generation uint64
 	startKey, endKey            string
-	isRemainder                 bool
+	isOrphaned                  bool
 }
 
 func getReplicaVersion(replica *wire.ReplicaProgress) replicaVersion {
 	shard := replica.Shard
-	return replicaVersion{replica.NodeId, shard.ShardId, shard.Generation, string(shard.StartKey), string(shard.EndKey), replica.IsRemainder}
+	return replicaVersion{replica.NodeId, shard.ShardId, shard.Generation, string(shard.StartKey), string(shard.EndKey), replica.IsOrphaned}
 }
 
 // isConfirmedBy reports whether previous has the same replicas in s.spansWithoutMajority. previous is nil, or ended before s began.

@@ -18,10 +18,10 @@ type segment struct {
 	newest *wire.ReplicaProgress
 }
 
-// compareProgress prefers a replica to a remainder with the same entries.
+// compareProgress prefers a replica to an orphaned span with the same entries.
 func compareProgress(a, b *wire.ReplicaProgress) int {
 	rank := func(progress *wire.ReplicaProgress) int {
-		if progress.GetIsRemainder() {
+		if progress.GetIsOrphaned() {
 			return 0
 		}
 		return 1
@@ -91,7 +91,7 @@ func newInventoryPoll(inactiveIDs []uint64) *inventoryPoll {
 func (s *inventoryPoll) addInventory(node uint64, inventory *wire.ReplicaInventory) {
 	s.held[node] = slices.Grow(s.held[node], len(inventory.Replicas))
 	for _, replica := range inventory.Replicas {
-		if !replica.IsRemainder {
+		if !replica.IsOrphaned {
 			s.held[node] = append(s.held[node], replica.Shard)
 		}
 	}
@@ -134,7 +134,7 @@ func (s *inventoryPoll) hasMajority(descriptor *wire.Descriptor, span keyspace.S
 // its majority, also after a logged change of members. Any replica sends them a snapshot, without a leader.
 // An outdated replica on their nodes delays that only until its own keys have a majority, or are rebuilt.
 func (s *inventoryPoll) findSnapshotReceiver(newest *wire.ReplicaProgress, span keyspace.Span) (receiver *wire.ReplicaProgress) {
-	if newest == nil || newest.IsRemainder || !bytes.Equal(newest.Shard.StartKey, span.Start) || !bytes.Equal(newest.Shard.EndKey, span.End) {
+	if newest == nil || newest.IsOrphaned || !bytes.Equal(newest.Shard.StartKey, span.Start) || !bytes.Equal(newest.Shard.EndKey, span.End) {
 		return nil
 	}
 	// CommitLog on a node of cluster version 3 may have applied a split that never committed. Both halves may then lack acknowledged writes.
@@ -180,7 +180,7 @@ func (s *inventoryPoll) planShards(spareNode uint64) (shards []*wire.RebuiltShar
 	s.hasMajorityByShardID, s.spansWithoutMajority, s.awaitingSnapshot = hasMajority, nil, nil
 	for _, segment := range listSegments(s.replicas) {
 		newest := segment.newest
-		if newest.GetIsRemainder() { // A majority may have only logged the removal that left it.
+		if newest.GetIsOrphaned() { // A majority may have only logged the removal that left it.
 			newest = s.findLongestLog(newest, segment.span)
 		}
 		var unsplit *wire.ReplicaProgress
@@ -190,7 +190,7 @@ func (s *inventoryPoll) planShards(spareNode uint64) (shards []*wire.RebuiltShar
 			}
 			return hasMajority[parent.ShardId]
 		}
-		if newest != nil && !newest.IsRemainder && (s.hasMajority(newest.Shard, segment.span, nil) || s.hasMajority(newest.Shard, segment.span, canSplit)) {
+		if newest != nil && !newest.IsOrphaned && (s.hasMajority(newest.Shard, segment.span, nil) || s.hasMajority(newest.Shard, segment.span, canSplit)) {
 			hasMajority[newest.Shard.ShardId], lagging = true, cmp.Or(unsplit, lagging)
 			// safeguard: S8-logged-promotion
 			if newest.LoggedShard != nil && !s.hasMajority(newest.LoggedShard, segment.span, canSplit) {
@@ -217,7 +217,7 @@ func (s *inventoryPoll) planShards(spareNode uint64) (shards []*wire.RebuiltShar
 		}})
 	}
 	for _, shard := range shards {
-		if hasMajority[shard.Survivor.GetShard().GetShardId()] && !shard.Survivor.IsRemainder {
+		if hasMajority[shard.Survivor.GetShard().GetShardId()] && !shard.Survivor.IsOrphaned {
 			lagging = shard.Survivor
 		}
 	}
@@ -241,7 +241,7 @@ func planReplacements(result *wire.RebuildResult) (steps []*wire.RebuildStep) {
 	for _, shard := range slices.SortedStableFunc(slices.Values(result.Shards), func(a, b *wire.RebuiltShard) int {
 		return cmp.Or(compareProgress(a.Survivor, b.Survivor), cmp.Compare(a.Survivor.GetShard().GetShardId(), b.Survivor.GetShard().GetShardId()))
 	}) {
-		if shard.Survivor == nil || shard.Survivor.IsRemainder {
+		if shard.Survivor == nil || shard.Survivor.IsOrphaned {
 			steps = append(steps, &wire.RebuildStep{Replacement: &wire.RebuildResult{Floor: result.Floor}})
 		} else if !proto.Equal(shard.Survivor, previous) {
 			steps = append(steps, &wire.RebuildStep{Survivor: shard.Survivor.GetShard(), Replacement: &wire.RebuildResult{Floor: result.Floor}})

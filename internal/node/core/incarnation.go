@@ -150,7 +150,7 @@ func (c *incarnation) open() (err error) {
 		return c.node.membership.ConfirmUnreplicated(ctx, c.store.MakePeerRecord().Runs)
 	})
 	c.tasks.start(c.maintainDirectory)
-	c.tasks.start(c.deleteServedRemainders)
+	c.tasks.start(c.deleteServedOrphanedSpans)
 	return nil
 }
 

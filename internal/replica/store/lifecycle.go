@@ -91,7 +91,7 @@ func (s *Store) loadReplicas(tombstones map[keyspace.ShardID]keyspace.ReplicaID)
 			s.tombstones.recordDestroyed(group, minReplica)
 		}
 	}
-	return s.loadRemainders()
+	return s.loadOrphanedSpans()
 }
 
 func (w *worker) openReplica(slot *slot, stored mvcc.StoredShard) error {
@@ -137,7 +137,7 @@ func (w *worker) destroyReplica(slot *slot) {
 	if owned := s.claims.get(slot.id); owned != nil {
 		// Only a replica that has applied its own departure is known to have missed no split.
 		if self := slot.replica.State().Shard.FindByID(id); self != nil && self.Role != wire.Role_ROLE_DEPARTING {
-			kept = s.describeRemainder(slot, owned.span)
+			kept = s.describeOrphanedSpan(slot, owned.span)
 		}
 		if kept == nil {
 			span = owned.span
@@ -149,7 +149,7 @@ func (w *worker) destroyReplica(slot *slot) {
 	minReplica := max(slot.minReplica, id+1)
 	slot.minReplica, slot.isBusy = minReplica, true
 	s.tasks.Go(func() {
-		if s.check(s.addRemainders(kept)) && s.check(s.config.Engine.DestroyShard(slot.id, span, minReplica)) {
+		if s.check(s.addOrphanedSpans(kept)) && s.check(s.config.Engine.DestroyShard(slot.id, span, minReplica)) {
 			// safeguard: R1-record-before-log-removal
 			s.tombstones.recordDestroyed(raftlog.GroupID{Shard: slot.id, Replica: id}, minReplica)
 			s.claims.release(slot.id)

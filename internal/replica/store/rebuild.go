@@ -34,9 +34,9 @@ func (s *Store) ListProgress() (*wire.ReplicaInventory, error) {
 		inventory.Floor = max(inventory.Floor, uint64(now.Timestamp()))
 	}
 	claims := s.claims.listOverlapping(keyspace.FullSpan())
-	// A span is a remainder before its claim ends, so this order misses none.
-	for _, remainder := range s.remainders.list() {
-		inventory.Floor, inventory.Replicas = max(inventory.Floor, remainder.Stamp+1), append(inventory.Replicas, remainder)
+	// A span is an orphaned span before its claim ends, so this order misses none.
+	for _, orphan := range s.orphanedSpans.list() {
+		inventory.Floor, inventory.Replicas = max(inventory.Floor, orphan.Stamp+1), append(inventory.Replicas, orphan)
 	}
 	for _, owned := range claims {
 		if err := s.runForReplica(owned.descriptor, func(_ *worker, slot *slot) error {
@@ -107,7 +107,7 @@ func (s *Store) CommitLog(survivor *wire.Descriptor) error {
 	})
 }
 
-// ReplaceSurvivor durably creates the shards of replacement from the replica of survivor, which is nil for one shard that is empty or takes a remainder.
+// ReplaceSurvivor durably creates the shards of replacement from the replica of survivor, which is nil for one shard that is empty or takes an orphaned span.
 func (s *Store) ReplaceSurvivor(survivor *wire.Descriptor, replacement *wire.RebuildResult) (err error) {
 	var created []mvcc.StoredShard
 	var states []*wire.ShardState
@@ -125,7 +125,7 @@ func (s *Store) ReplaceSurvivor(survivor *wire.Descriptor, replacement *wire.Reb
 	case slices.ContainsFunc(states, func(state *wire.ShardState) bool { return state.Shard.FindByNode(s.config.Node) == nil }):
 		err = wire.InvalidArgumentf("a new shard has no replica on node %d", s.config.Node)
 	case survivor == nil:
-		err = s.reserveUnheldSpan(states[0], replacement.Shards[0].Survivor.GetIsRemainder())
+		err = s.reserveUnheldSpan(states[0], replacement.Shards[0].Survivor.GetIsOrphaned())
 	default:
 		err = s.runForReplica(survivor, func(w *worker, slot *slot) error {
 			s.registry.recordDestroyed(slot.id)
@@ -166,7 +166,7 @@ func (s *Store) writeRebuiltShards(survivor *wire.Descriptor, created []mvcc.Sto
 		batch.SplitShard(keyspace.ShardID(survivor.GetShardId()), stored.State.Shard, hlc.Timestamp(stored.State.Stamp))
 	}
 	if survivor == nil {
-		return errors.Join(batch.Commit(), engine.Flush(), s.trimRemainders(created[0].State.Shard.Span()))
+		return errors.Join(batch.Commit(), engine.Flush(), s.trimOrphanedSpans(created[0].State.Shard.Span()))
 	}
 	// Newer shards on other nodes hold the rest of the survivor's span.
 	rest := survivor.Span()

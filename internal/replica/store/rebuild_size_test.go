@@ -11,7 +11,7 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// Remainders stand in for replicas, because the inventory lists both in the same form.
+// Orphaned spans stand in for replicas, because the inventory lists both in the same form.
 func TestInventoryOfShardsWithLongBoundsFitsAMessage(t *testing.T) {
 	makeBound := func(index uint64) []byte {
 		return binary.BigEndian.AppendUint64(make([]byte, keyspace.MaxKeyBytes-8), index)
@@ -19,12 +19,12 @@ func TestInventoryOfShardsWithLongBoundsFitsAMessage(t *testing.T) {
 	var spans []*wire.ReplicaProgress
 	for index := range uint64(8400) {
 		shard := &wire.Descriptor{ShardId: testShard + 1 + index, StartKey: makeBound(index), EndKey: makeBound(index + 1)}
-		spans = append(spans, &wire.ReplicaProgress{Shard: shard, NodeId: 1, IsRemainder: true})
+		spans = append(spans, &wire.ReplicaProgress{Shard: shard, NodeId: 1, IsOrphaned: true})
 	}
 	runWithStore(t, func(f *storeFixture) {
-		f.store.remainders.mutex.Lock()
-		f.store.remainders.spans = spans
-		f.store.remainders.mutex.Unlock()
+		f.store.orphanedSpans.mutex.Lock()
+		f.store.orphanedSpans.spans = spans
+		f.store.orphanedSpans.mutex.Unlock()
 		var inventory *wire.ReplicaInventory
 		var err error
 		f.runUnlocked(func() { inventory, err = f.store.ListProgress() })

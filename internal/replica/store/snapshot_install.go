@@ -18,7 +18,7 @@ type installation struct {
 	slot *slot
 	reservation
 	isStateOnly bool
-	// kept is the part of the reservation beyond the snapshot, if that becomes a remainder.
+	// kept is the part of the reservation beyond the snapshot, if that becomes an orphaned span.
 	kept []*wire.ReplicaProgress
 }
 
@@ -81,7 +81,7 @@ func (w *worker) beginInstallation(state *wire.ShardState, to keyspace.ReplicaID
 			return plan, err
 		}
 		if excess := (keyspace.Span{Start: state.Shard.EndKey, End: plan.span.End}); len(excess.Start) > 0 && !excess.IsEmpty() {
-			plan.kept = w.store.describeRemainder(&replaced, excess)
+			plan.kept = w.store.describeOrphanedSpan(&replaced, excess)
 		}
 	}
 	w.closeReplica(slot)
@@ -143,13 +143,13 @@ func (r *snapshotReceiver) writeSnapshot(plan installation, t *transfer) error {
 	if plan.kept != nil {
 		plan.span = span
 	}
-	if err := s.addRemainders(plan.kept); err != nil {
+	if err := s.addOrphanedSpans(plan.kept); err != nil {
 		return err
 	}
 	if err := t.staged.Install(plan.span); err != nil {
 		return err
 	}
-	if err := s.trimRemainders(span); err != nil {
+	if err := s.trimOrphanedSpans(span); err != nil {
 		return err
 	}
 	s.claims.update(nil, t.header.State)

@@ -117,7 +117,7 @@ type Store struct {
 	confirmations confirmations
 	health        nodeHealth
 	tombstones    tombstones
-	remainders    remainders
+	orphanedSpans orphanedSpans
 	checkpointer  checkpointer
 	heartbeats    *heartbeats
 	reads         *readExecutor

@@ -22,23 +22,23 @@ import (
 //	fence         'f' shard tenant 00
 //	shard state   's' shard 00
 //	tombstone     't' shard 00
-//	remainders    'k' 00
+//	orphans       'k' 00
 //	format        'a' 00
 //
 // The last byte of every key is the length of its suffix. Escaping turns 00 into 00 01, so that no
 // prefix of a version or retry record extends another one. Versions and retry records are written
 // once, and only a pointer to the same value replaces one, so a planned deletion cannot remove a later write.
 const (
-	tagFormat     byte = 'a'
-	tagHold       byte = 'e'
-	tagFence      byte = 'f'
-	tagGarbage    byte = 'g'
-	tagHeld       byte = 'h'
-	tagRemainders byte = 'k'
-	tagRetry      byte = 'r'
-	tagState      byte = 's'
-	tagTombstone  byte = 't'
-	tagVersion    byte = 'v'
+	tagFormat        byte = 'a'
+	tagHold          byte = 'e'
+	tagFence         byte = 'f'
+	tagGarbage       byte = 'g'
+	tagHeld          byte = 'h'
+	tagOrphanedSpans byte = 'k'
+	tagRetry         byte = 'r'
+	tagState         byte = 's'
+	tagTombstone     byte = 't'
+	tagVersion       byte = 'v'
 )
 
 // entryKind is stored in the suffix, so that it can be read without the value.

@@ -16,8 +16,8 @@ func missSplit(c *Cluster) *splitFixture {
 	return f
 }
 
-func (f *splitFixture) countRemainders() int {
-	return len(f.lagging.instance.components.Store.ListRemainders())
+func (f *splitFixture) countOrphanedSpans() int {
+	return len(f.lagging.instance.components.Store.ListOrphanedSpans())
 }
 
 // The left half keeps its majority, and makes the lagging node give up its replica. The right half loses all others.
@@ -43,13 +43,13 @@ func TestRebuildUsesTheKeysOfAMissedSplit(t *testing.T) {
 				f.lagging.Start()
 				f.killAndRebuild(f.leader, f.acknowledging)
 				require.NotZero(c, f.client.Get(f.tenant, "right", Read{}).Version, "the keys of the missed split are lost")
-				require.Zero(c, f.countRemainders())
+				require.Zero(c, f.countOrphanedSpans())
 			})
 		})
 	}
 }
 
-func TestRemainderIsDeletedOnceAnotherShardServesItsKeys(t *testing.T) {
+func TestOrphanedSpanIsDeletedOnceAnotherShardServesItsKeys(t *testing.T) {
 	config := makeTruncatingConfig(9)
 	config.RepairDelay = time.Hour
 	runScenario(t, config, func(c *Cluster) {
@@ -57,7 +57,7 @@ func TestRemainderIsDeletedOnceAnotherShardServesItsKeys(t *testing.T) {
 		f.replaceReplica("right", f.findSpare(f.lagging), f.lagging)
 		c.Sleep(truncationDelay)
 		c.HealNetwork()
-		f.waitForStep("the lagging node keeps the right half's keys", func() bool { return f.countRemainders() > 0 })
-		c.WaitUntil("it deletes them", func() bool { return f.countRemainders() == 0 })
+		f.waitForStep("the lagging node keeps the right half's keys", func() bool { return f.countOrphanedSpans() > 0 })
+		c.WaitUntil("it deletes them", func() bool { return f.countOrphanedSpans() == 0 })
 	})
 }

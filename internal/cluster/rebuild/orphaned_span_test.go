@@ -9,8 +9,8 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// A removed learner has left a remainder with a newer descriptor than the two surviving voters have applied.
-func TestRemainderDoesNotReplaceAShardWithAMajority(t *testing.T) {
+// A removed learner has left an orphaned span with a newer descriptor than the two surviving voters have applied.
+func TestOrphanedSpanDoesNotReplaceAShardWithAMajority(t *testing.T) {
 	older := &wire.Descriptor{ShardId: 1, Generation: 1, StartKey: keyspace.FullSpan().Start, Replicas: []*wire.Replica{
 		{NodeId: 1, ReplicaId: 1}, {NodeId: 2, ReplicaId: 2}, {NodeId: 3, ReplicaId: 3},
 	}}
@@ -20,7 +20,7 @@ func TestRemainderDoesNotReplaceAShardWithAMajority(t *testing.T) {
 	for _, replica := range []*wire.ReplicaProgress{
 		{NodeId: 2, Shard: older, LastEntry: &wire.EntryID{Term: 6, Index: 19}},
 		{NodeId: 3, Shard: older, LastEntry: &wire.EntryID{Term: 6, Index: 21}, HasLogTail: true},
-		{NodeId: 4, Shard: newer, LastEntry: &wire.EntryID{Term: 6, Index: 20}, IsRemainder: true},
+		{NodeId: 4, Shard: newer, LastEntry: &wire.EntryID{Term: 6, Index: 20}, IsOrphaned: true},
 	} {
 		answers.addInventory(replica.NodeId, &wire.ReplicaInventory{Replicas: []*wire.ReplicaProgress{replica}})
 	}

@@ -1,7 +1,7 @@
 package store
 
 // A replica that has missed a split holds the keys of the right half, which may have lost all other replicas. So the keys that
-// a replica gives up by a snapshot, or by a removal that it has not followed, stay in the engine as a remainder (S9). A remainder
+// a replica gives up by a snapshot, or by a removal that it has not followed, stay in the engine as an orphaned span (S9). An orphaned span
 // answers no request. It ends when a replica on this node takes its keys, or once another node serves them.
 //
 // The record gains a span before its claim ends, and loses a span only after a new claim holds it. Claims take precedence
@@ -18,7 +18,7 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-type remainders struct {
+type orphanedSpans struct {
 	mutex sync.Mutex
 	// spans are disjoint. The slice is replaced, never modified.
 	spans []*wire.ReplicaProgress
@@ -26,7 +26,7 @@ type remainders struct {
 	updated task.Signal
 }
 
-func (r *remainders) list() []*wire.ReplicaProgress {
+func (r *orphanedSpans) list() []*wire.ReplicaProgress {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return r.spans
@@ -34,10 +34,10 @@ func (r *remainders) list() []*wire.ReplicaProgress {
 
 // subtractSpan returns the parts of spans that are outside removed.
 func subtractSpan(spans []*wire.ReplicaProgress, removed keyspace.Span) (rest []*wire.ReplicaProgress) {
-	for _, remainder := range spans {
-		span := remainder.Shard.Span()
+	for _, orphan := range spans {
+		span := orphan.Shard.Span()
 		if !span.Overlaps(removed) {
-			rest = append(rest, remainder)
+			rest = append(rest, orphan)
 			continue
 		}
 		parts := []keyspace.Span{{Start: span.Start, End: removed.Start}}
@@ -45,7 +45,7 @@ func subtractSpan(spans []*wire.ReplicaProgress, removed keyspace.Span) (rest []
 			parts = append(parts, keyspace.Span{Start: removed.End, End: span.End})
 		}
 		for _, part := range slices.DeleteFunc(parts, keyspace.Span.IsEmpty) {
-			cut := remainder.CloneVT()
+			cut := orphan.CloneVT()
 			cut.Shard.StartKey, cut.Shard.EndKey = part.Start, part.End
 			rest = append(rest, cut)
 		}
@@ -53,10 +53,10 @@ func subtractSpan(spans []*wire.ReplicaProgress, removed keyspace.Span) (rest []
 	return rest
 }
 
-// describeRemainder returns the data in span as of the slot's replica. It returns nothing while an
+// describeOrphanedSpan returns the data in span as of the slot's replica. It returns nothing while an
 // older build may follow, which would change those keys without their record.
-func (s *Store) describeRemainder(slot *slot, span keyspace.Span) []*wire.ReplicaProgress {
-	// safeguard: keep-remainder, S9-remainder
+func (s *Store) describeOrphanedSpan(slot *slot, span keyspace.Span) []*wire.ReplicaProgress {
+	// safeguard: keep-orphaned-span, S9-orphaned-span
 	if gate := s.config.VersionGate; slot.replica == nil || gate == nil || !gate.IsActive(clusterversion.Fenced) {
 		return nil
 	}
@@ -64,14 +64,14 @@ func (s *Store) describeRemainder(slot *slot, span keyspace.Span) []*wire.Replic
 	descriptor := state.Shard.CloneVT()
 	descriptor.StartKey, descriptor.EndKey = span.Start, span.End
 	return []*wire.ReplicaProgress{{
-		Shard: descriptor, NodeId: uint64(s.config.Node), Stamp: state.Stamp, IsRemainder: true,
+		Shard: descriptor, NodeId: uint64(s.config.Node), Stamp: state.Stamp, IsOrphaned: true,
 		LastEntry: &wire.EntryID{Index: state.AppliedIndex, Term: state.AppliedTerm},
 	}}
 }
 
-// updateRemainders stores the result of change, together with the removal of the data in purged. It must not run on a worker.
-func (s *Store) updateRemainders(change func([]*wire.ReplicaProgress) (next []*wire.ReplicaProgress, purged []keyspace.Span)) error {
-	r := &s.remainders
+// updateOrphanedSpans stores the result of change, together with the removal of the data in purged. It must not run on a worker.
+func (s *Store) updateOrphanedSpans(change func([]*wire.ReplicaProgress) (next []*wire.ReplicaProgress, purged []keyspace.Span)) error {
+	r := &s.orphanedSpans
 	r.mutex.Lock()
 	for r.updated != nil {
 		updated := r.updated
@@ -90,7 +90,7 @@ func (s *Store) updateRemainders(change func([]*wire.ReplicaProgress) (next []*w
 		for _, span := range purged {
 			batch.PurgeSpan(span)
 		}
-		batch.PutRemainders(next)
+		batch.PutOrphanedSpans(next)
 		// A snapshot's ingestion must not find a purge of its span in the memtable.
 		if err = batch.Commit(); err == nil && len(purged) > 0 {
 			err = s.config.Engine.Flush()
@@ -103,26 +103,26 @@ func (s *Store) updateRemainders(change func([]*wire.ReplicaProgress) (next []*w
 	return err
 }
 
-// addRemainders requires a claim on added. It also waits for any purge that has not seen that claim.
-func (s *Store) addRemainders(added []*wire.ReplicaProgress) error {
-	return s.updateRemainders(func(spans []*wire.ReplicaProgress) ([]*wire.ReplicaProgress, []keyspace.Span) {
+// addOrphanedSpans requires a claim on added. It also waits for any purge that has not seen that claim.
+func (s *Store) addOrphanedSpans(added []*wire.ReplicaProgress) error {
+	return s.updateOrphanedSpans(func(spans []*wire.ReplicaProgress) ([]*wire.ReplicaProgress, []keyspace.Span) {
 		return slices.Concat(spans, added), nil
 	})
 }
 
-// trimRemainders follows the durable creation of a replica of span.
-func (s *Store) trimRemainders(span keyspace.Span) error {
-	return s.updateRemainders(func(spans []*wire.ReplicaProgress) ([]*wire.ReplicaProgress, []keyspace.Span) {
+// trimOrphanedSpans follows the durable creation of a replica of span.
+func (s *Store) trimOrphanedSpans(span keyspace.Span) error {
+	return s.updateOrphanedSpans(func(spans []*wire.ReplicaProgress) ([]*wire.ReplicaProgress, []keyspace.Span) {
 		return subtractSpan(spans, span), nil
 	})
 }
 
-// loadRemainders follows loadReplicas.
-func (s *Store) loadRemainders() (err error) {
-	if s.remainders.spans, err = s.config.Engine.LoadRemainders(); err != nil {
+// loadOrphanedSpans follows loadReplicas.
+func (s *Store) loadOrphanedSpans() (err error) {
+	if s.orphanedSpans.spans, err = s.config.Engine.LoadOrphanedSpans(); err != nil {
 		return err
 	}
-	return s.updateRemainders(func(spans []*wire.ReplicaProgress) ([]*wire.ReplicaProgress, []keyspace.Span) {
+	return s.updateOrphanedSpans(func(spans []*wire.ReplicaProgress) ([]*wire.ReplicaProgress, []keyspace.Span) {
 		for _, owned := range s.claims.listOverlapping(keyspace.FullSpan()) {
 			spans = subtractSpan(spans, owned.span)
 		}
@@ -130,23 +130,23 @@ func (s *Store) loadRemainders() (err error) {
 	})
 }
 
-// ListRemainders returns the spans that this node keeps without a replica.
-func (s *Store) ListRemainders() (spans []keyspace.Span) {
-	for _, remainder := range s.remainders.list() {
-		spans = append(spans, remainder.Shard.Span())
+// ListOrphanedSpans returns the spans that this node keeps without a replica.
+func (s *Store) ListOrphanedSpans() (spans []keyspace.Span) {
+	for _, orphan := range s.orphanedSpans.list() {
+		spans = append(spans, orphan.Shard.Span())
 	}
 	return spans
 }
 
-// DeleteRemainders takes the descriptors of shards that have just served a read, and deletes the older copies of their keys.
+// DeleteOrphanedSpans takes the descriptors of shards that have just served a read, and deletes the older copies of their keys.
 // A shard that lists this node replaces them by a snapshot instead.
-func (s *Store) DeleteRemainders(served []*wire.Descriptor) {
-	s.check(s.updateRemainders(func(spans []*wire.ReplicaProgress) (next []*wire.ReplicaProgress, purged []keyspace.Span) {
+func (s *Store) DeleteOrphanedSpans(served []*wire.Descriptor) {
+	s.check(s.updateOrphanedSpans(func(spans []*wire.ReplicaProgress) (next []*wire.ReplicaProgress, purged []keyspace.Span) {
 		next = spans
 		for _, descriptor := range served {
-			for _, remainder := range next {
-				span := remainder.Shard.Span().Intersect(descriptor.Span())
-				if !span.IsEmpty() && descriptor.Generation > remainder.Shard.Generation &&
+			for _, orphan := range next {
+				span := orphan.Shard.Span().Intersect(descriptor.Span())
+				if !span.IsEmpty() && descriptor.Generation > orphan.Shard.Generation &&
 					descriptor.FindByNode(s.config.Node) == nil && len(s.claims.listOverlapping(span)) == 0 {
 					next, purged = subtractSpan(next, span), append(purged, span)
 				}
@@ -156,19 +156,19 @@ func (s *Store) DeleteRemainders(served []*wire.Descriptor) {
 	}))
 }
 
-// reserveUnheldSpan claims the span of a rebuilt shard that no replica on this node holds, and checks that its remainder still exists.
-func (s *Store) reserveUnheldSpan(state *wire.ShardState, needsRemainder bool) error {
+// reserveUnheldSpan claims the span of a rebuilt shard that no replica on this node holds, and checks that its orphaned span still exists.
+func (s *Store) reserveUnheldSpan(state *wire.ShardState, needsOrphanedSpan bool) error {
 	if _, err := s.claims.reserve(state, true); err != nil {
 		return err
 	}
-	if err := s.addRemainders(nil); !s.check(err) {
+	if err := s.addOrphanedSpans(nil); !s.check(err) {
 		return err
 	}
 	var kept keyspace.SpanSet
-	for _, span := range s.ListRemainders() {
+	for _, span := range s.ListOrphanedSpans() {
 		kept = kept.Add(span)
 	}
-	if needsRemainder && !kept.Covers(state.Shard.Span()) {
+	if needsOrphanedSpan && !kept.Covers(state.Shard.Span()) {
 		s.claims.release(state.Shard.ID())
 		return wire.Errorf(wire.Code_CODE_UNAVAILABLE, "its copy of the keys of shard %d has changed", state.Shard.ShardId)
 	}
