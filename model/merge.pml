@@ -70,7 +70,7 @@ inline endMerge(shard) {
 proctype runPair(byte node; byte left; byte right) {
 end:
 	do
-	/* evaluateReshape sees only the right shard's descriptor, not its phase. */
+	/* evaluateChange sees only the right shard's descriptor, not its phase. */
 	:: d_step { IS_LEADER(left) && PHASE_OF(committed[left]) == IDLE && IS_NEIGHBOR && requestCount < MAX_REQUESTS ->
 		requestCount++;
 		committed[left] = MAKE_LOCK(GENERATION_OF(committed[left]) + 1, right, GENERATION_OF(APPLIED(node, right))) }

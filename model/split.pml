@@ -77,13 +77,13 @@ end:
 	:: d_step { HAS_STATE(node, shard) && HAS_LEADER(shard) && !CONTAINS(acknowledged[shard], node) ->
 		acknowledged[shard] = acknowledged[shard] | (1 << node) }
 
-	/* planReshape, and the replication of its entry */
+	/* planSplitMerge, and the replication of its entry */
 	:: d_step { HAS_STATE(node, shard) && HAS_LEADER(shard) && MAY_SPLIT && APPLIED(node, shard) == UNSPLIT && !CONTAINS(logged[shard], node) ->
 		logged[shard] = logged[shard] | (1 << node) }
 	:: d_step { HAS_STATE(node, shard) && HAS_LEADER(shard) && IS_MAJORITY(logged[shard]) && CONTAINS(logged[shard] & ~learned[shard], node) ->
 		learned[shard] = learned[shard] | (1 << node) }
 
-	/* applyReshape */
+	/* applySplitMerge */
 	:: d_step { node != lostNode && HAS_UNAPPLIED_SPLIT -> APPLIED(node, shard) = SPLIT; APPLIED(node, shard + 1) = UNSPLIT }
 
 	/* beginInstallation and commitSkippedSplit */

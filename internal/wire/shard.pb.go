@@ -700,8 +700,8 @@ func (x *Merge) GetPartner() *Descriptor {
 	return nil
 }
 
-// Reshape is one step of a split or merge.
-type Reshape struct {
+// SplitMerge is one step of a split or merge.
+type SplitMerge struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The shard's descriptor and merge state after the step.
 	Shard *Descriptor `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -717,20 +717,20 @@ type Reshape struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Reshape) Reset() {
-	*x = Reshape{}
+func (x *SplitMerge) Reset() {
+	*x = SplitMerge{}
 	mi := &file_internal_wire_shard_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Reshape) String() string {
+func (x *SplitMerge) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Reshape) ProtoMessage() {}
+func (*SplitMerge) ProtoMessage() {}
 
-func (x *Reshape) ProtoReflect() protoreflect.Message {
+func (x *SplitMerge) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_wire_shard_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -742,47 +742,47 @@ func (x *Reshape) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Reshape.ProtoReflect.Descriptor instead.
-func (*Reshape) Descriptor() ([]byte, []int) {
+// Deprecated: Use SplitMerge.ProtoReflect.Descriptor instead.
+func (*SplitMerge) Descriptor() ([]byte, []int) {
 	return file_internal_wire_shard_proto_rawDescGZIP(), []int{7}
 }
 
-func (x *Reshape) GetShard() *Descriptor {
+func (x *SplitMerge) GetShard() *Descriptor {
 	if x != nil {
 		return x.Shard
 	}
 	return nil
 }
 
-func (x *Reshape) GetMerge() *Merge {
+func (x *SplitMerge) GetMerge() *Merge {
 	if x != nil {
 		return x.Merge
 	}
 	return nil
 }
 
-func (x *Reshape) GetCreated() *Descriptor {
+func (x *SplitMerge) GetCreated() *Descriptor {
 	if x != nil {
 		return x.Created
 	}
 	return nil
 }
 
-func (x *Reshape) GetAbsorbed() *ShardState {
+func (x *SplitMerge) GetAbsorbed() *ShardState {
 	if x != nil {
 		return x.Absorbed
 	}
 	return nil
 }
 
-func (x *Reshape) GetAbsorbedFences() []*Fence {
+func (x *SplitMerge) GetAbsorbedFences() []*Fence {
 	if x != nil {
 		return x.AbsorbedFences
 	}
 	return nil
 }
 
-func (x *Reshape) GetAbsorbedHolds() []*Hold {
+func (x *SplitMerge) GetAbsorbedHolds() []*Hold {
 	if x != nil {
 		return x.AbsorbedHolds
 	}
@@ -987,11 +987,11 @@ type Command struct {
 	Watermark uint64 `protobuf:"fixed64,7,opt,name=watermark,proto3" json:"watermark,omitempty"`
 	// With a watermark, or with the freeze of a merge.
 	HoldChange *HoldChange `protobuf:"bytes,20,opt,name=hold_change,json=holdChange,proto3" json:"hold_change,omitempty"`
-	// The descriptor generation that watermark, new_descriptor and reshape were computed for.
+	// The descriptor generation that watermark, new_descriptor and split_merge were computed for.
 	Generation uint64 `protobuf:"varint,8,opt,name=generation,proto3" json:"generation,omitempty"`
 	// The result of a membership change.
 	NewDescriptor *Descriptor `protobuf:"bytes,9,opt,name=new_descriptor,json=newDescriptor,proto3" json:"new_descriptor,omitempty"`
-	Reshape       *Reshape    `protobuf:"bytes,10,opt,name=reshape,proto3" json:"reshape,omitempty"`
+	SplitMerge    *SplitMerge `protobuf:"bytes,10,opt,name=split_merge,json=splitMerge,proto3" json:"split_merge,omitempty"`
 	// Logs of format version 1 may have it. It has no effect.
 	RestoredMembers [][]byte `protobuf:"bytes,11,rep,name=restored_members,json=restoredMembers,proto3" json:"restored_members,omitempty"`
 	// With the promotion of a learner: updates ShardState.member_runs.
@@ -1093,9 +1093,9 @@ func (x *Command) GetNewDescriptor() *Descriptor {
 	return nil
 }
 
-func (x *Command) GetReshape() *Reshape {
+func (x *Command) GetSplitMerge() *SplitMerge {
 	if x != nil {
-		return x.Reshape
+		return x.SplitMerge
 	}
 	return nil
 }
@@ -1163,8 +1163,9 @@ const file_internal_wire_shard_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\"\x7f\n" +
 	"\x05Merge\x128\n" +
 	"\x05phase\x18\x01 \x01(\x0e2\".driftproof.internal.v1.MergePhaseR\x05phase\x12<\n" +
-	"\apartner\x18\x02 \x01(\v2\".driftproof.internal.v1.DescriptorR\apartner\"\x83\x03\n" +
-	"\aReshape\x128\n" +
+	"\apartner\x18\x02 \x01(\v2\".driftproof.internal.v1.DescriptorR\apartner\"\x86\x03\n" +
+	"\n" +
+	"SplitMerge\x128\n" +
 	"\x05shard\x18\x01 \x01(\v2\".driftproof.internal.v1.DescriptorR\x05shard\x123\n" +
 	"\x05merge\x18\x02 \x01(\v2\x1d.driftproof.internal.v1.MergeR\x05merge\x12<\n" +
 	"\acreated\x18\x03 \x01(\v2\".driftproof.internal.v1.DescriptorR\acreated\x12>\n" +
@@ -1188,7 +1189,7 @@ const file_internal_wire_shard_proto_rawDesc = "" +
 	"request_id\x18\x06 \x01(\fR\trequestId\x12!\n" +
 	"\frecord_retry\x18\a \x01(\bR\vrecordRetry\x123\n" +
 	"\x15continues_transaction\x18\b \x01(\bR\x14continuesTransaction\x12!\n" +
-	"\fcontent_hash\x18\t \x01(\x06R\vcontentHash\"\xc6\x04\n" +
+	"\fcontent_hash\x18\t \x01(\x06R\vcontentHash\"\xd0\x04\n" +
 	"\aCommand\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12>\n" +
 	"\tmutations\x18\x02 \x03(\v2 .driftproof.internal.v1.MutationR\tmutations\x12\x14\n" +
@@ -1201,9 +1202,10 @@ const file_internal_wire_shard_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\b \x01(\x04R\n" +
 	"generation\x12I\n" +
-	"\x0enew_descriptor\x18\t \x01(\v2\".driftproof.internal.v1.DescriptorR\rnewDescriptor\x129\n" +
-	"\areshape\x18\n" +
-	" \x01(\v2\x1f.driftproof.internal.v1.ReshapeR\areshape\x12)\n" +
+	"\x0enew_descriptor\x18\t \x01(\v2\".driftproof.internal.v1.DescriptorR\rnewDescriptor\x12C\n" +
+	"\vsplit_merge\x18\n" +
+	" \x01(\v2\".driftproof.internal.v1.SplitMergeR\n" +
+	"splitMerge\x12)\n" +
 	"\x10restored_members\x18\v \x03(\fR\x0frestoredMembers\x12@\n" +
 	"\vmember_runs\x18\f \x03(\v2\x1f.driftproof.internal.v1.WitnessR\n" +
 	"memberRunsJ\x04\b\x05\x10\x06*b\n" +
@@ -1250,7 +1252,7 @@ var file_internal_wire_shard_proto_goTypes = []any{
 	(*HoldChange)(nil), // 7: driftproof.internal.v1.HoldChange
 	(*EntryID)(nil),    // 8: driftproof.internal.v1.EntryID
 	(*Merge)(nil),      // 9: driftproof.internal.v1.Merge
-	(*Reshape)(nil),    // 10: driftproof.internal.v1.Reshape
+	(*SplitMerge)(nil), // 10: driftproof.internal.v1.SplitMerge
 	(*Fence)(nil),      // 11: driftproof.internal.v1.Fence
 	(*Mutation)(nil),   // 12: driftproof.internal.v1.Mutation
 	(*Command)(nil),    // 13: driftproof.internal.v1.Command
@@ -1267,18 +1269,18 @@ var file_internal_wire_shard_proto_depIdxs = []int32{
 	6,  // 7: driftproof.internal.v1.HoldChange.released:type_name -> driftproof.internal.v1.Hold
 	1,  // 8: driftproof.internal.v1.Merge.phase:type_name -> driftproof.internal.v1.MergePhase
 	4,  // 9: driftproof.internal.v1.Merge.partner:type_name -> driftproof.internal.v1.Descriptor
-	4,  // 10: driftproof.internal.v1.Reshape.shard:type_name -> driftproof.internal.v1.Descriptor
-	9,  // 11: driftproof.internal.v1.Reshape.merge:type_name -> driftproof.internal.v1.Merge
-	4,  // 12: driftproof.internal.v1.Reshape.created:type_name -> driftproof.internal.v1.Descriptor
-	5,  // 13: driftproof.internal.v1.Reshape.absorbed:type_name -> driftproof.internal.v1.ShardState
-	11, // 14: driftproof.internal.v1.Reshape.absorbed_fences:type_name -> driftproof.internal.v1.Fence
-	6,  // 15: driftproof.internal.v1.Reshape.absorbed_holds:type_name -> driftproof.internal.v1.Hold
+	4,  // 10: driftproof.internal.v1.SplitMerge.shard:type_name -> driftproof.internal.v1.Descriptor
+	9,  // 11: driftproof.internal.v1.SplitMerge.merge:type_name -> driftproof.internal.v1.Merge
+	4,  // 12: driftproof.internal.v1.SplitMerge.created:type_name -> driftproof.internal.v1.Descriptor
+	5,  // 13: driftproof.internal.v1.SplitMerge.absorbed:type_name -> driftproof.internal.v1.ShardState
+	11, // 14: driftproof.internal.v1.SplitMerge.absorbed_fences:type_name -> driftproof.internal.v1.Fence
+	6,  // 15: driftproof.internal.v1.SplitMerge.absorbed_holds:type_name -> driftproof.internal.v1.Hold
 	2,  // 16: driftproof.internal.v1.Mutation.kind:type_name -> driftproof.internal.v1.MutationKind
 	12, // 17: driftproof.internal.v1.Command.mutations:type_name -> driftproof.internal.v1.Mutation
 	11, // 18: driftproof.internal.v1.Command.fence:type_name -> driftproof.internal.v1.Fence
 	7,  // 19: driftproof.internal.v1.Command.hold_change:type_name -> driftproof.internal.v1.HoldChange
 	4,  // 20: driftproof.internal.v1.Command.new_descriptor:type_name -> driftproof.internal.v1.Descriptor
-	10, // 21: driftproof.internal.v1.Command.reshape:type_name -> driftproof.internal.v1.Reshape
+	10, // 21: driftproof.internal.v1.Command.split_merge:type_name -> driftproof.internal.v1.SplitMerge
 	14, // 22: driftproof.internal.v1.Command.member_runs:type_name -> driftproof.internal.v1.Witness
 	23, // [23:23] is the sub-list for method output_type
 	23, // [23:23] is the sub-list for method input_type

@@ -200,11 +200,11 @@ func (m *Merge) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Reshape) CloneVT() *Reshape {
+func (m *SplitMerge) CloneVT() *SplitMerge {
 	if m == nil {
-		return (*Reshape)(nil)
+		return (*SplitMerge)(nil)
 	}
-	r := new(Reshape)
+	r := new(SplitMerge)
 	r.Shard = m.Shard.CloneVT()
 	r.Merge = m.Merge.CloneVT()
 	r.Created = m.Created.CloneVT()
@@ -230,7 +230,7 @@ func (m *Reshape) CloneVT() *Reshape {
 	return r
 }
 
-func (m *Reshape) CloneMessageVT() proto.Message {
+func (m *SplitMerge) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -304,7 +304,7 @@ func (m *Command) CloneVT() *Command {
 	r.HoldChange = m.HoldChange.CloneVT()
 	r.Generation = m.Generation
 	r.NewDescriptor = m.NewDescriptor.CloneVT()
-	r.Reshape = m.Reshape.CloneVT()
+	r.SplitMerge = m.SplitMerge.CloneVT()
 	if rhs := m.Mutations; rhs != nil {
 		tmpContainer := make([]*Mutation, len(rhs))
 		for k, v := range rhs {
@@ -779,7 +779,7 @@ func (m *Merge) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Reshape) MarshalVT() (dAtA []byte, err error) {
+func (m *SplitMerge) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -792,12 +792,12 @@ func (m *Reshape) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Reshape) MarshalToVT(dAtA []byte) (int, error) {
+func (m *SplitMerge) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Reshape) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *SplitMerge) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1091,8 +1091,8 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x5a
 		}
 	}
-	if m.Reshape != nil {
-		size, err := m.Reshape.MarshalToSizedBufferVT(dAtA[:i])
+	if m.SplitMerge != nil {
+		size, err := m.SplitMerge.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -1344,7 +1344,7 @@ func (m *Merge) SizeVT() (n int) {
 	return n
 }
 
-func (m *Reshape) SizeVT() (n int) {
+func (m *SplitMerge) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1479,8 +1479,8 @@ func (m *Command) SizeVT() (n int) {
 		l = m.NewDescriptor.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Reshape != nil {
-		l = m.Reshape.SizeVT()
+	if m.SplitMerge != nil {
+		l = m.SplitMerge.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.RestoredMembers) > 0 {
@@ -2559,7 +2559,7 @@ func (m *Merge) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Reshape) UnmarshalVT(dAtA []byte) error {
+func (m *SplitMerge) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -2582,10 +2582,10 @@ func (m *Reshape) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Reshape: wiretype end group for non-group")
+			return fmt.Errorf("proto: SplitMerge: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Reshape: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: SplitMerge: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -3378,7 +3378,7 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 10:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Reshape", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SplitMerge", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -3405,10 +3405,10 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Reshape == nil {
-				m.Reshape = &Reshape{}
+			if m.SplitMerge == nil {
+				m.SplitMerge = &SplitMerge{}
 			}
-			if err := m.Reshape.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.SplitMerge.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -4586,7 +4586,7 @@ func (m *Merge) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Reshape) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *SplitMerge) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -4609,10 +4609,10 @@ func (m *Reshape) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Reshape: wiretype end group for non-group")
+			return fmt.Errorf("proto: SplitMerge: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Reshape: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: SplitMerge: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -5396,7 +5396,7 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 10:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Reshape", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SplitMerge", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -5423,10 +5423,10 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Reshape == nil {
-				m.Reshape = &Reshape{}
+			if m.SplitMerge == nil {
+				m.SplitMerge = &SplitMerge{}
 			}
-			if err := m.Reshape.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.SplitMerge.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -1,6 +1,6 @@
 # A clock's error at its start added to a later small step
 
-**Found by** seed 70 of `TestReshapeSeeds`, in which a cluster with a live majority did not serve for a minute.
+**Found by** seed 70 of `TestSplitMergeSeeds`, in which a cluster with a live majority did not serve for a minute.
 
 **Cause.** A starting node takes its peers' time, which may be up to the bound from its own wall clock, and approaches its wall clock at each conclusive check.
 A partition stopped that, 600 ms short. Another 150 ms of drift then counted as a step, and began a holdover. The only other survivor restarted, found its clock contested, and waited for 64 s.

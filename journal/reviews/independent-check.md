@@ -397,7 +397,7 @@ These verdicts come from reading. The weaker tests were not restored, because wh
 
 | Change | As strict as before? |
 | --- | --- |
-| `48a1017`: the chaos test may complete its merge in a second run with fewer faults | **No**, in coverage. Both runs must pass every check. `TestReshapeSeeds` and long black-box runs still require merges |
+| `48a1017`: the chaos test may complete its merge in a second run with fewer faults | **No**, in coverage. Both runs must pass every check. `TestSplitMergeSeeds` and long black-box runs still require merges |
 | `6bdf7d4`, `257e93e`: beside idle connections, each put has 90 s instead of all together, and a read 60 s instead of 5 | **No.** A failed put or a stopped node still fails it, but a severe slowdown does not |
 | `e4dfac8`: two tests wait until no shard is unavailable | **No**, slightly. A brief outage after the cold clients passes, though none of their requests may fail |
 | `454b599`: three tests of placement are deleted with their mechanisms, and two have other inputs | Not comparable, since the policy changed. None guarded a promise |

@@ -85,7 +85,7 @@ func TestGenerateFixture(t *testing.T) {
 	g.takeBackup(contents)
 	g.exportTenant(parcels, contents)
 	marker := g.putMarker(parcels)
-	g.reshapeShards(parcels) // The merge makes each node flush its engine.
+	g.splitAndMergeShards(parcels) // The merge makes each node flush its engine.
 	g.waitForMarker("engine/*.blob", marker)
 
 	g.writeEveryKind(parcels, "unflushed")
@@ -147,7 +147,7 @@ func (g *generator) writeEveryKind(tenant *tenantRecord, label string) {
 	g.write(tenant, writeRecord{Key: []byte("idempotent"), Value: []byte(label), IdempotencyKey: label})
 }
 
-// writeTombstones needs a tenant whose shard is never reshaped, so that cleanup finds them only through the stored index.
+// writeTombstones needs a tenant whose shard is never split or merged, so that cleanup finds them only through the stored index.
 func (g *generator) writeTombstones(tenant *tenantRecord) {
 	writes := make([]client.Write, client.MaxBatchLength)
 	for index := range writes {
@@ -221,8 +221,8 @@ func (g *generator) stepClocks(target time.Time) {
 	harness.WaitUntilServing(g.t, g.cluster)
 }
 
-// reshapeShards splits the tenant at the keys "e" and "p", and merges the last two parts.
-func (g *generator) reshapeShards(tenant *tenantRecord) {
+// splitAndMergeShards splits the tenant at the keys "e" and "p", and merges the last two parts.
+func (g *generator) splitAndMergeShards(tenant *tenantRecord) {
 	ctx, handle := g.t.Context(), g.store.OpenTenant(tenant.getInfo())
 	first, err := handle.Locate(ctx, []byte("a"))
 	require.NoError(g.t, err)

@@ -6,9 +6,9 @@ const (
 )
 
 var (
-	holdGuard        = inSimulation("TestExactSnapshotHoldsOnlyWhatItSees")
-	holdReshapeGuard = inSimulation("TestHoldSurvivesSplitMergeRestartAndRaftSnapshot")
-	holdPurgeGuard   = inSimulation("TestExactSnapshotDelaysOnlyThePurgeOfTenantsThatItSees")
+	holdGuard           = inSimulation("TestExactSnapshotHoldsOnlyWhatItSees")
+	holdSplitMergeGuard = inSimulation("TestHoldSurvivesSplitMergeRestartAndRaftSnapshot")
+	holdPurgeGuard      = inSimulation("TestExactSnapshotDelaysOnlyThePurgeOfTenantsThatItSees")
 )
 
 // holdSafeguards are the mechanisms of exact snapshots.
@@ -50,7 +50,7 @@ var holdSafeguards = []safeguard{
 		edits: []edit{replace("return c.endedHoldVersion > c.state.SafePointVersion", "return false")},
 	},
 	{
-		name: "G6-release-removes-versions", guard: holdReshapeGuard, expected: leakedVersions,
+		name: "G6-release-removes-versions", guard: holdSplitMergeGuard, expected: leakedVersions,
 		edits: []edit{replace("s.deletions.getOpenBatch(s.engine.db).Set(makeHeldKey(s.shard, held, getPrefix(key)), nil, nil)", "nil")},
 	},
 	{
@@ -66,11 +66,11 @@ var holdSafeguards = []safeguard{
 		edits: []edit{replace(" && s.findHold(iterator.Key(), deletedAt) == 0", "")},
 	},
 	{
-		name: "S1-split-carries-holds", guard: holdReshapeGuard, expected: lostHold,
+		name: "S1-split-carries-holds", guard: holdSplitMergeGuard, expected: lostHold,
 		edits: []edit{replace("d.holds.SelectSpan(created.Span())", "nil")},
 	},
 	{
-		name: "S1-split-stores-holds", guard: holdReshapeGuard, expected: lostHold,
+		name: "S1-split-stores-holds", guard: holdSplitMergeGuard, expected: lostHold,
 		edits: []edit{replace("batch.AddHolds(created.ID(), right.Holds)", "")},
 	},
 	{
@@ -86,7 +86,7 @@ var holdSafeguards = []safeguard{
 		edits: []edit{replace(" && !isNeverHeld(key)", "")},
 	},
 	{
-		name: "S5-snapshot-carries-holds", guard: holdReshapeGuard, expected: lostHold,
+		name: "S5-snapshot-carries-holds", guard: holdSplitMergeGuard, expected: lostHold,
 		edits: []edit{replace("Holds: export.Shard.Holds.Encode(), ", "")},
 	},
 }

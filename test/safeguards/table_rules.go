@@ -78,7 +78,7 @@ var ruleSafeguards = []safeguard{
 	},
 	{
 		name: "S1-pause-during-split", guard: inSimulation("TestReadWaitsForAPendingSplit"), expected: wrongRead,
-		edits: []edit{replace("return p.command.Reshape != nil", "return false")},
+		edits: []edit{replace("return p.command.SplitMerge != nil", "return false")},
 	},
 	{
 		name: "S1-split-before-snapshot", guard: inSimulation("TestRightHalfSurvivesSnapshotOverSplitAndDiskLoss"), expected: lostRightHalf,

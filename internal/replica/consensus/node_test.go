@@ -176,8 +176,8 @@ func (n *testNode) ApplyEntries(entries []*raftpb.Entry) {
 			n.state.MemberRuns = MergeMemberRuns(n.state.Shard, n.state.MemberRuns, command.MemberRuns)
 			n.member.ApplyConfChange(change)
 		}
-		if command.Reshape != nil {
-			n.state.Merge = command.Reshape.Merge
+		if command.SplitMerge != nil {
+			n.state.Merge = command.SplitMerge.Merge
 		}
 		n.state.AppliedIndex, n.state.AppliedTerm, n.state.Stamp = entry.GetIndex(), entry.GetTerm(), max(n.state.Stamp, command.Stamp)
 	}

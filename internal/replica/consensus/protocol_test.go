@@ -62,9 +62,9 @@ var nodeActions = map[string]func(*testNode){
 
 	"propose": func(n *testNode) { n.propose(&wire.Command{}) },
 	"freeze": func(n *testNode) {
-		n.propose(&wire.Command{Reshape: &wire.Reshape{Merge: &wire.Merge{Phase: wire.MergePhase_MERGE_PHASE_FROZEN}}})
+		n.propose(&wire.Command{SplitMerge: &wire.SplitMerge{Merge: &wire.Merge{Phase: wire.MergePhase_MERGE_PHASE_FROZEN}}})
 	},
-	"unfreeze":  func(n *testNode) { n.propose(&wire.Command{Reshape: &wire.Reshape{}}) },
+	"unfreeze":  func(n *testNode) { n.propose(&wire.Command{SplitMerge: &wire.SplitMerge{}}) },
 	"step-down": func(n *testNode) { n.getLeader().stepDown() },
 	"read": func(n *testNode) {
 		leader, timestamp := n.getLeader(), n.readClock().Timestamp()

@@ -86,11 +86,11 @@ func (r *Replica) applyEntry(entry *raftpb.Entry) error {
 	}
 	if command.Generation == r.state.Shard.Generation {
 		r.applyWatermark(command.Watermark, command.HoldChange)
-		if command.Reshape != nil {
-			if command.Reshape.Created != nil {
+		if command.SplitMerge != nil {
+			if command.SplitMerge.Created != nil {
 				r.recordSplit(entry)
 			}
-			r.applyReshape(command.Reshape.CloneVT())
+			r.applySplitMerge(command.SplitMerge.CloneVT())
 		} else if change != nil {
 			r.state.Shard, r.state.SplitOffShardId = command.NewDescriptor.CloneVT(), 0
 			r.state.MemberRuns = consensus.MergeMemberRuns(r.state.Shard, r.state.MemberRuns, command.MemberRuns)

@@ -47,7 +47,7 @@ func canTakeHold(hold mvcc.Hold, span keyspace.Span, watermark hlc.Timestamp, ho
 }
 
 // wouldMergeDropHold reports whether this shard or left cannot take a hold of their merged span, as after a rebuild (S8).
-func (r *reshaper) wouldMergeDropHold(left *Status, span keyspace.Span) bool {
+func (r *descriptorChanger) wouldMergeDropHold(left *Status, span keyspace.Span) bool {
 	holds, _ := r.host.ListHolds(span)
 	return slices.ContainsFunc(holds, func(hold mvcc.Hold) bool {
 		return !canTakeHold(hold, left.Descriptor.Span(), left.Watermark, *left.Holds) || !canTakeHold(hold, r.view.Span, hlc.Timestamp(r.state.Watermark), r.holds)

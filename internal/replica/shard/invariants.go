@@ -19,11 +19,11 @@ func hasUnknownFields(message proto.Message) bool {
 // checkCommand checks all of command but its mutations against state, which precedes it.
 func checkCommand(command *wire.Command, isConfChange bool, state *wire.ShardState) error {
 	next, generation := command.NewDescriptor, state.Shard.Generation
-	if command.Reshape != nil {
-		next = command.Reshape.Shard
+	if command.SplitMerge != nil {
+		next = command.SplitMerge.Shard
 	}
 	switch stamp := max(state.Stamp, command.Stamp); {
-	case (command.Fence != nil && hasUnknownFields(command.Fence)) || (next != nil && (hasUnknownFields(command.Reshape) || hasUnknownFields(next))):
+	case (command.Fence != nil && hasUnknownFields(command.Fence)) || (next != nil && (hasUnknownFields(command.SplitMerge) || hasUnknownFields(next))):
 		return errors.New("the command's fence, reshape or descriptor has a field that this build does not know")
 		// safeguard: apply-unknown-field
 	case hasUnknownFields(command):
@@ -41,8 +41,8 @@ func checkCommand(command *wire.Command, isConfChange bool, state *wire.ShardSta
 		return fmt.Errorf("the command replaces generation %d by generation %d of shard %d", generation, next.Generation, next.ShardId)
 	case state.Merge.GetPhase() == wire.MergePhase_MERGE_PHASE_SEALED:
 		return errors.New("the command changes a sealed shard (S2)")
-	case command.Reshape.GetCreated() != nil:
-		return command.Reshape.Created.Span().Start.CheckBoundary()
+	case command.SplitMerge.GetCreated() != nil:
+		return command.SplitMerge.Created.Span().Start.CheckBoundary()
 	}
 	return nil
 }

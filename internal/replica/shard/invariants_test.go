@@ -47,8 +47,8 @@ func TestInvalidCommandStopsTheNode(t *testing.T) {
 		command  *wire.Command
 		mutation *wire.Mutation
 	}
-	setReshape := func(in input, shardID, generation uint64) {
-		in.command.Mutations, in.command.Reshape = nil, &wire.Reshape{Shard: &wire.Descriptor{ShardId: shardID, Generation: generation}}
+	setSplitMerge := func(in input, shardID, generation uint64) {
+		in.command.Mutations, in.command.SplitMerge = nil, &wire.SplitMerge{Shard: &wire.Descriptor{ShardId: shardID, Generation: generation}}
 	}
 	engine := openTestEngine(t)
 	for name, test := range map[string]struct {
@@ -63,7 +63,7 @@ func TestInvalidCommandStopsTheNode(t *testing.T) {
 		"unknown_mutation_field":     {func(in input) { addUnknownField(in.mutation) }, "this build does not know"},
 		"unknown_command_field":      {func(in input) { addUnknownField(in.command) }, "this build does not know"},
 		"unknown_fence_field":        {func(in input) { in.command.Fence = &wire.Fence{}; addUnknownField(in.command.Fence) }, "this build does not know"},
-		"unknown_reshape_field":      {func(in input) { setReshape(in, 2, generation+1); addUnknownField(in.command.Reshape) }, "this build does not know"},
+		"unknown_split_merge_field":  {func(in input) { setSplitMerge(in, 2, generation+1); addUnknownField(in.command.SplitMerge) }, "this build does not know"},
 		"repeated_timestamp":         {func(in input) { in.mutation.Timestamp = stamp }, "timestamp 100 is not above"},
 		"unordered_mutations":        {func(in input) { in.command.Mutations = append(in.command.Mutations, in.mutation) }, "applied stamp 101"},
 		"above_ceiling":              {func(in input) { in.mutation.Timestamp = ceiling + 1 }, "at most the ceiling 200"},
@@ -73,15 +73,15 @@ func TestInvalidCommandStopsTheNode(t *testing.T) {
 		"fence_above_stamp":          {func(in input) { in.command.Fence = &wire.Fence{Timestamp: ceiling} }, "is above the stamp"},
 		"descriptor_in_normal_entry": {func(in input) { in.command.NewDescriptor = in.replica.state.Shard }, "whether the members change"},
 		"write_to_frozen_shard":      {func(in input) { in.replica.state.Merge = &wire.Merge{Phase: wire.MergePhase_MERGE_PHASE_FROZEN} }, "frozen shard"},
-		"falling_generation":         {func(in input) { setReshape(in, 2, generation-1) }, "by generation 2"},
-		"other_shard":                {func(in input) { setReshape(in, 9, generation+1) }, "of shard 9"},
+		"falling_generation":         {func(in input) { setSplitMerge(in, 2, generation-1) }, "by generation 2"},
+		"other_shard":                {func(in input) { setSplitMerge(in, 9, generation+1) }, "of shard 9"},
 		"split_inside_key_group": {func(in input) {
-			setReshape(in, 2, generation+1)
+			setSplitMerge(in, 2, generation+1)
 			grouped := keyspace.MakeTenantID(tenant, keyspace.GroupRule{Delimiter: '/', Depth: 1})
-			in.command.Reshape.Created = &wire.Descriptor{StartKey: keyspace.MakeKey(grouped, []byte("g/b"))}
+			in.command.SplitMerge.Created = &wire.Descriptor{StartKey: keyspace.MakeKey(grouped, []byte("g/b"))}
 		}, `would divide key group "g/"`},
 		"change_of_sealed_shard": {func(in input) {
-			setReshape(in, 2, generation+1)
+			setSplitMerge(in, 2, generation+1)
 			in.replica.state.Merge = &wire.Merge{Phase: wire.MergePhase_MERGE_PHASE_SEALED}
 		}, "sealed shard"},
 	} {

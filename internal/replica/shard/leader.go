@@ -13,10 +13,10 @@ import (
 // leadership holds the requests of one term as leader.
 type leadership struct {
 	*consensus.Leader
-	stamper   stamper
-	evaluator evaluator
-	reshaper  reshaper
-	groups    groupLimiter
+	stamper           stamper
+	evaluator         evaluator
+	descriptorChanger descriptorChanger
+	groups            groupLimiter
 
 	// writes wait to be evaluated and proposed, in arrival order.
 	writes []*Call
@@ -30,7 +30,7 @@ type leadership struct {
 func newLeadership(data *shardData, member *consensus.Member, leader *consensus.Leader) *leadership {
 	l := &leadership{Leader: leader, stamper: stamper{shardData: data, member: member, leader: leader}}
 	l.evaluator = evaluator{shardData: data, pending: &l.pipeline, cacheOwner: data.host.Cache().newOwner()}
-	l.reshaper = reshaper{shardData: data, member: member, leader: l}
+	l.descriptorChanger = descriptorChanger{shardData: data, member: member, leader: l}
 	return l
 }
 
@@ -86,10 +86,10 @@ func (r *Replica) tickLeader() {
 	case !l.Tick():
 	case l.isServing():
 		r.cleanup.proposeWatermark(l)
-		l.reshaper.continueMembershipChange()
+		l.descriptorChanger.continueMembershipChange()
 		r.decideMerge()
 		r.measureGroups()
-		l.reshaper.transferLeadershipIfNeighbourIsMissing()
+		l.descriptorChanger.transferLeadershipIfNeighbourIsMissing()
 		r.transferLeadershipIfOutcomeIsLate()
 	default:
 		r.proposeFloor()
@@ -144,10 +144,10 @@ func (r *Replica) proposeFloor() {
 	l.propose(&proposal{})
 }
 
-// isPaused reports whether the leader must hold all requests: from the proposal of a reshape
+// isPaused reports whether the leader must hold all requests: from the proposal of a split or merge
 // until it is applied, and while frozen. The entry carries highWater, so whichever shard owns a
 // key afterwards starts above every timestamp that was used for it (S1, S2).
 func (r *Replica) isPaused() bool {
 	// safeguard: S1-pause-during-split
-	return r.state.Merge.IsFrozen() || slices.ContainsFunc(r.leader.proposals, func(p *proposal) bool { return p.command.Reshape != nil })
+	return r.state.Merge.IsFrozen() || slices.ContainsFunc(r.leader.proposals, func(p *proposal) bool { return p.command.SplitMerge != nil })
 }

@@ -25,7 +25,7 @@ func (l *leadership) hasPendingDescriptor() bool {
 	return slices.ContainsFunc(l.proposals, func(p *proposal) bool { return p.changesDescriptor() })
 }
 
-func (r *reshaper) planMembershipChange(request *wire.Request) (next *wire.Descriptor, problem string) {
+func (r *descriptorChanger) planMembershipChange(request *wire.Request) (next *wire.Descriptor, problem string) {
 	if problem := r.findChangeProblem(request.Generation); problem != "" {
 		return nil, problem
 	}
@@ -58,7 +58,7 @@ func (r *reshaper) planMembershipChange(request *wire.Request) (next *wire.Descr
 }
 
 // continueMembershipChange proposes the next of steps 2 to 4, if one is due.
-func (r *reshaper) continueMembershipChange() {
+func (r *descriptorChanger) continueMembershipChange() {
 	current := r.state.Shard
 	if current.IsStable() || r.leader.hasPendingDescriptor() {
 		return

@@ -44,7 +44,7 @@ type MergeOutcome struct {
 	Sealed *mvcc.StoredShard
 }
 
-func (r *reshaper) findMergeProblem(right *wire.Descriptor) string {
+func (r *descriptorChanger) findMergeProblem(right *wire.Descriptor) string {
 	left := r.state.Shard
 	switch {
 	case right == nil || len(left.EndKey) == 0 || !bytes.Equal(left.EndKey, right.StartKey):
@@ -58,21 +58,23 @@ func (r *reshaper) findMergeProblem(right *wire.Descriptor) string {
 	return ""
 }
 
-func (r *Replica) mayProposeReshape() bool {
+func (r *Replica) mayProposeSplitMerge() bool {
 	l := r.leader
 	return l.isServing() && !l.hasPendingDescriptor()
 }
 
-func (r *reshaper) proposeReshape(reshape *wire.Reshape) {
-	r.leader.propose(&proposal{command: wire.Command{Generation: r.state.Shard.Generation, Reshape: reshape}})
+func (r *descriptorChanger) proposeSplitMerge(step *wire.SplitMerge) {
+	r.leader.propose(&proposal{command: wire.Command{Generation: r.state.Shard.Generation, SplitMerge: step}})
 }
 
-func (r *reshaper) proposeMergePhase(phase wire.MergePhase, left *wire.Descriptor) {
-	r.proposeReshape(&wire.Reshape{Shard: r.state.Shard, Merge: &wire.Merge{Phase: phase, Partner: left}})
+func (r *descriptorChanger) proposeMergePhase(phase wire.MergePhase, left *wire.Descriptor) {
+	r.proposeSplitMerge(&wire.SplitMerge{Shard: r.state.Shard, Merge: &wire.Merge{Phase: phase, Partner: left}})
 }
 
 // proposeMergeEnd aborts a right shard, or unlocks a left one.
-func (r *reshaper) proposeMergeEnd() { r.proposeReshape(&wire.Reshape{Shard: r.cloneForChange()}) }
+func (r *descriptorChanger) proposeMergeEnd() {
+	r.proposeSplitMerge(&wire.SplitMerge{Shard: r.cloneForChange()})
+}
 
 // ObserveLock tells a right replica that this node's replica of the left shard has locked for it at generation.
 func (r *Replica) ObserveLock(locked *Status, generation uint64) MergeOutcome {
@@ -94,15 +96,15 @@ func (r *Replica) ObserveLock(locked *Status, generation uint64) MergeOutcome {
 		// safeguard: fix-overlapping-merges
 	case merge != nil:
 		// This shard is locked for its own right neighbour. That merge ends by raising the generation.
-	case r.mayProposeReshape() && !r.leader.hasPendingWatermark():
-		r.leader.reshaper.proposeFreeze(locked)
+	case r.mayProposeSplitMerge() && !r.leader.hasPendingWatermark():
+		r.leader.descriptorChanger.proposeFreeze(locked)
 	}
 	return MergeOutcome{}
 }
 
 // proposeFreeze freezes the right shard, or aborts. The merged shard takes the higher watermark, which no ordinary snapshot
 // of either side may be below. The freeze gives this shard the holds that the merged one needs below that watermark.
-func (r *reshaper) proposeFreeze(left *Status) {
+func (r *descriptorChanger) proposeFreeze(left *Status) {
 	span, own := keyspace.Span{Start: left.Descriptor.StartKey, End: r.state.Shard.EndKey}, hlc.Timestamp(r.state.Watermark)
 	watermark := max(own, left.Watermark)
 	// safeguard: S2-merge-respects-snapshots
@@ -114,9 +116,9 @@ func (r *reshaper) proposeFreeze(left *Status) {
 		r.proposeMergeEnd()
 		return
 	}
-	freeze := &wire.Reshape{Shard: r.state.Shard, Merge: &wire.Merge{Phase: wire.MergePhase_MERGE_PHASE_FROZEN, Partner: left.Descriptor}}
+	freeze := &wire.SplitMerge{Shard: r.state.Shard, Merge: &wire.Merge{Phase: wire.MergePhase_MERGE_PHASE_FROZEN, Partner: left.Descriptor}}
 	// safeguard: S2-merge-adds-holds
-	r.leader.propose(&proposal{command: wire.Command{Generation: r.state.Shard.Generation, Reshape: freeze, HoldChange: change}})
+	r.leader.propose(&proposal{command: wire.Command{Generation: r.state.Shard.Generation, SplitMerge: freeze, HoldChange: change}})
 }
 
 // ReportFlush completes Host.FlushEngine, which was called at generation.
@@ -127,7 +129,7 @@ func (r *Replica) ReportFlush(generation uint64) {
 // decideMerge runs on the leader of a frozen shard.
 func (r *Replica) decideMerge() {
 	merge := r.state.Merge
-	if merge.GetPhase() != wire.MergePhase_MERGE_PHASE_FROZEN || !r.mayProposeReshape() {
+	if merge.GetPhase() != wire.MergePhase_MERGE_PHASE_FROZEN || !r.mayProposeSplitMerge() {
 		return
 	}
 	r.merge.waitingSince = cmp.Or(r.merge.waitingSince, r.now())
@@ -142,9 +144,9 @@ func (r *Replica) decideMerge() {
 	switch {
 	// safeguard: S2-seal-needs-every-replica
 	case flushedCount == len(r.state.Shard.Replicas):
-		r.leader.reshaper.proposeMergePhase(wire.MergePhase_MERGE_PHASE_SEALED, merge.Partner)
+		r.leader.descriptorChanger.proposeMergePhase(wire.MergePhase_MERGE_PHASE_SEALED, merge.Partner)
 	case r.now()-r.merge.waitingSince >= r.getFreezeTimeout():
-		r.leader.reshaper.proposeMergeEnd()
+		r.leader.descriptorChanger.proposeMergeEnd()
 	}
 }
 
@@ -156,7 +158,7 @@ type mergeWait struct {
 
 // measureMergeWait returns the time since this leadership first called it for the present merge.
 func (r *Replica) measureMergeWait() time.Duration {
-	wait := &r.leader.reshaper.mergeWait
+	wait := &r.leader.descriptorChanger.mergeWait
 	if wait.startedAt == 0 || wait.generation != r.state.Shard.Generation {
 		*wait = mergeWait{generation: r.state.Shard.Generation, startedAt: r.now()}
 	}
@@ -166,7 +168,7 @@ func (r *Replica) measureMergeWait() time.Duration {
 // transferLeadershipIfOutcomeIsLate runs on a leader. If its shard is locked, its node may be cut off from the right shard's leader, and miss the seal.
 func (r *Replica) transferLeadershipIfOutcomeIsLate() {
 	isLocked := r.state.Merge != nil && !r.state.Merge.IsFrozen()
-	if isLocked && r.mayProposeReshape() && r.measureMergeWait() >= r.getFreezeTimeout()+minFreezeTimeout {
+	if isLocked && r.mayProposeSplitMerge() && r.measureMergeWait() >= r.getFreezeTimeout()+minFreezeTimeout {
 		r.leader.TransferLeadershipIfPossible("its node has not learned the outcome of a merge")
 	}
 }
@@ -189,14 +191,14 @@ func (r *Replica) getFreezeTimeout() time.Duration {
 // ObserveMergeOutcome tells a left replica, locked at generation, what the right shard has decided.
 func (r *Replica) ObserveMergeOutcome(generation uint64, outcome MergeOutcome) {
 	switch {
-	case generation != r.state.Shard.Generation || !r.mayProposeReshape():
+	case generation != r.state.Shard.Generation || !r.mayProposeSplitMerge():
 	case outcome.IsAborted:
-		r.leader.reshaper.proposeMergeEnd()
+		r.leader.descriptorChanger.proposeMergeEnd()
 	case outcome.Sealed != nil:
 		right, merged := outcome.Sealed.State, r.cloneForChange()
 		merged.EndKey, merged.Generation = right.Shard.EndKey, max(generation, right.Shard.Generation)+1
 		// safeguard: S2-merge-carries-high-water
 		r.leader.HighWater = max(r.leader.HighWater, hlc.Timestamp(right.Stamp)) + 1
-		r.leader.reshaper.proposeReshape(&wire.Reshape{Shard: merged, Absorbed: right, AbsorbedFences: outcome.Sealed.Fences, AbsorbedHolds: outcome.Sealed.Holds.Encode()})
+		r.leader.descriptorChanger.proposeSplitMerge(&wire.SplitMerge{Shard: merged, Absorbed: right, AbsorbedFences: outcome.Sealed.Fences, AbsorbedHolds: outcome.Sealed.Holds.Encode()})
 	}
 }

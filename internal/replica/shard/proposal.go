@@ -49,7 +49,7 @@ func (p *proposal) addResult(call *Call, response *wire.Response) {
 }
 
 func (p *proposal) changesDescriptor() bool {
-	return p.command.NewDescriptor != nil || p.command.Reshape != nil
+	return p.command.NewDescriptor != nil || p.command.SplitMerge != nil
 }
 
 // pendingWrite is a mutation that the engine does not hold yet.

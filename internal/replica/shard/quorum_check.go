@@ -23,7 +23,7 @@ type quorumHistory struct {
 
 // keepsQuorum reports whether the joint configuration next has a live majority, and its result one whose clocks agree.
 // It may give up a voter for a majority with a slow disk only if the present one has had that for transientFaultTimeout.
-func (r *reshaper) keepsQuorum(next *wire.Descriptor) bool {
+func (r *descriptorChanger) keepsQuorum(next *wire.Descriptor) bool {
 	if !next.HasQuorum(r.member.IsAlive) {
 		return false
 	}
@@ -38,7 +38,7 @@ func (r *reshaper) keepsQuorum(next *wire.Descriptor) bool {
 	return now >= history.clockRefusedUntil && (acceptsSlowDisk || r.hasGrantingMajority(next, r.member.HasFastDisk))
 }
 
-func (r *reshaper) observeDisks() {
+func (r *descriptorChanger) observeDisks() {
 	history := &r.quorumHistory
 	if history.slowSince = cmp.Or(history.slowSince, r.now()); r.hasGrantingMajority(r.state.Shard, r.member.HasFastDisk) {
 		history.slowSince = 0
@@ -46,7 +46,7 @@ func (r *reshaper) observeDisks() {
 }
 
 // hasGrantingMajority reports whether most lasting voters of descriptor satisfy counts, and would grant a ceiling to the same one.
-func (r *reshaper) hasGrantingMajority(descriptor *wire.Descriptor, counts func(*wire.Replica) bool) bool {
+func (r *descriptorChanger) hasGrantingMajority(descriptor *wire.Descriptor, counts func(*wire.Replica) bool) bool {
 	voters := slices.DeleteFunc(slices.Clone(descriptor.Replicas), func(member *wire.Replica) bool { return !member.IsLastingVoter() })
 	return slices.ContainsFunc(voters, func(leader *wire.Replica) bool {
 		grantCount := 0

@@ -127,7 +127,7 @@ func (r *Replica) admitRead(call *Call) {
 	}
 }
 
-// newRead fixes the view with the timestamp, so a reshape that follows invalidates the read.
+// newRead fixes the view with the timestamp, so a split or merge that follows invalidates the read.
 func (d *shardData) newRead(call *Call, timestamp hlc.Timestamp) Read {
 	return Read{Call: call, Timestamp: timestamp, view: d.view}
 }

@@ -54,7 +54,7 @@ func dependsOnSplitOffShard(call *Call) bool {
 
 // transferLeadershipIfNeighbourIsMissing covers a leader that skipped a split by a snapshot, and may never get the right half.
 // It can learn neither that this half is established, nor how it decided a merge.
-func (r *reshaper) transferLeadershipIfNeighbourIsMissing() {
+func (r *descriptorChanger) transferLeadershipIfNeighbourIsMissing() {
 	awaitsSplit := r.getSplitOffEstablishment() == EstablishmentUnknown && slices.ContainsFunc(r.leader.writes, dependsOnSplitOffShard)
 	merge := r.state.Merge
 	awaitsMerge := merge != nil && !merge.IsFrozen() && r.host.GetEstablishment(merge.Partner.ID()) == EstablishmentUnknown

@@ -102,7 +102,7 @@ func (r *Replica) evaluateDescriptorChange(call *Call, p *proposal) {
 	// safeguard: A2-split-request
 	if err != nil && call.Request.Operation == wire.Operation_OPERATION_SPLIT {
 		call.Finish(wire.Refusef(wire.Code_CODE_INVALID_ARGUMENT, "%v", err))
-	} else if problem := r.leader.reshaper.evaluateChange(call, p); problem != "" {
+	} else if problem := r.leader.descriptorChanger.evaluateChange(call, p); problem != "" {
 		response := wire.Refusef(wire.Code_CODE_CONDITION_FAILED, "cannot change shard %d: %s", r.state.Shard.ShardId, problem)
 		response.Route = r.makeRoute()
 		call.Finish(response)

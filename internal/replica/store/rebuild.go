@@ -81,7 +81,7 @@ func (s *Store) describeProgress(slot *slot) *wire.ReplicaProgress {
 		}
 		if command != nil {
 			progress.LastEntry = last
-			followsUnprovenSplit = command.Reshape.GetCreated() != nil && entries[0].GetIndex() > slot.log.HardState().Commit
+			followsUnprovenSplit = command.SplitMerge.GetCreated() != nil && entries[0].GetIndex() > slot.log.HardState().Commit
 		}
 		// safeguard: S8-tail-after-change
 		if command.GetNewDescriptor().HasRemoved(slot.replica.Member.ID()) {

@@ -16,15 +16,15 @@ import (
 // RunRebuildSeed destroys two disks of a random cluster during a split, a merge or a change of members, and
 // rebuilds its shards while the workload continues (S8). trace may be nil.
 func RunRebuildSeed(seed uint64, trace io.Writer) Result {
-	return runRebuildSeed(seed, trace, (*reshaper).loseNodesInTurn, (*reshaper).loseNodesTogether)
+	return runRebuildSeed(seed, trace, (*splitMergeDriver).loseNodesInTurn, (*splitMergeDriver).loseNodesTogether)
 }
 
 // RunMergeRebuildSeed is RunRebuildSeed, and always loses the nodes during a merge.
 func RunMergeRebuildSeed(seed uint64, trace io.Writer) Result {
-	return runRebuildSeed(seed, trace, (*reshaper).loseNodesInMerge)
+	return runRebuildSeed(seed, trace, (*splitMergeDriver).loseNodesInMerge)
 }
 
-func runRebuildSeed(seed uint64, trace io.Writer, losses ...func(*reshaper) []*Node) Result {
+func runRebuildSeed(seed uint64, trace io.Writer, losses ...func(*splitMergeDriver) []*Node) Result {
 	random := rand.New(rand.NewPCG(seed, 3))
 	config := drawConfig(random)
 	config.NodeCount, config.ShardCount, config.CommonClockError = drawElement(random, 5, 5, 6, 7), drawElement(random, 1, 1, 2), 0
@@ -33,7 +33,7 @@ func runRebuildSeed(seed uint64, trace io.Writer, losses ...func(*reshaper) []*N
 		tasks := s.startWorkers()
 		defer tasks.Wait()
 		defer func() { s.end = s.now }()
-		r := newReshaper(s)
+		r := newSplitMergeDriver(s)
 		s.monitor.rebuilds.mayRefuseReads = true
 		r.forceChanges(r.random.IntN(4), r.splitShard)
 		r.assignRoles()
@@ -42,54 +42,54 @@ func runRebuildSeed(seed uint64, trace io.Writer, losses ...func(*reshaper) []*N
 }
 
 // loseNodesInTurn leaves every acknowledged write in the log of a surviving node, so the rebuild may lose none.
-func (r *reshaper) loseNodesInTurn() (lost []*Node) {
-	r.lagging.Kill()
+func (d *splitMergeDriver) loseNodesInTurn() (lost []*Node) {
+	d.lagging.Kill()
 	for key := keyspace.TenantSpan(keyspace.CatalogTenant).End; len(key) > 0; {
-		r.waitForSuccess("every shard commits without the first lost node", func() error {
-			descriptor, _ := r.Locate(key.Tenant(), string(key.UserKey()))
-			err := r.client.probeShard(descriptor)
-			if current, _ := r.Locate(key.Tenant(), string(key.UserKey())); err == nil && current.Generation == descriptor.Generation {
+		d.waitForSuccess("every shard commits without the first lost node", func() error {
+			descriptor, _ := d.Locate(key.Tenant(), string(key.UserKey()))
+			err := d.client.probeShard(descriptor)
+			if current, _ := d.Locate(key.Tenant(), string(key.UserKey())); err == nil && current.Generation == descriptor.Generation {
 				key = descriptor.EndKey
 			}
 			return err
 		})
 	}
-	r.sleepUpTo(4 * time.Second)
-	r.interruptAnyChange()
-	r.leader.Kill()
-	return []*Node{r.lagging, r.leader}
+	d.sleepUpTo(4 * time.Second)
+	d.interruptAnyChange()
+	d.leader.Kill()
+	return []*Node{d.lagging, d.leader}
 }
 
 // loseNodesTogether leaves a survivor that has missed anything from one message to several changes.
-func (r *reshaper) loseNodesTogether() (lost []*Node) {
-	r.monitor.rebuilds.mayLoseWrites = true
-	if r.drawBool(0.5) {
-		r.Partition(r.lagging)
-		r.forceChanges(r.random.IntN(4), r.splitShard, r.replaceFollower, r.transferLeader)
-		r.interruptAnyChange()
+func (d *splitMergeDriver) loseNodesTogether() (lost []*Node) {
+	d.monitor.rebuilds.mayLoseWrites = true
+	if d.drawBool(0.5) {
+		d.Partition(d.lagging)
+		d.forceChanges(d.random.IntN(4), d.splitShard, d.replaceFollower, d.transferLeader)
+		d.interruptAnyChange()
 	} else {
-		drawElement(r.random, r.interruptAnyChange, r.interruptMerge)()
+		drawElement(d.random, d.interruptAnyChange, d.interruptMerge)()
 	}
-	return r.killOtherMembers()
+	return d.killOtherMembers()
 }
 
-func (r *reshaper) loseNodesInMerge() (lost []*Node) {
-	r.monitor.rebuilds.mayLoseWrites = true
-	r.interruptMerge()
-	return r.killOtherMembers()
+func (d *splitMergeDriver) loseNodesInMerge() (lost []*Node) {
+	d.monitor.rebuilds.mayLoseWrites = true
+	d.interruptMerge()
+	return d.killOtherMembers()
 }
 
 // killOtherMembers kills two members of one shard, but not the lagging node.
-func (r *reshaper) killOtherMembers() (lost []*Node) {
-	for _, route := range r.ListRoutes() {
-		if len(lost) == 0 || !route.Shard.IsStable() || r.drawBool(0.7) {
-			lost = r.listFollowers(route.Shard, r.lagging)
+func (d *splitMergeDriver) killOtherMembers() (lost []*Node) {
+	for _, route := range d.ListRoutes() {
+		if len(lost) == 0 || !route.Shard.IsStable() || d.drawBool(0.7) {
+			lost = d.listFollowers(route.Shard, d.lagging)
 		}
 	}
 	if len(lost) < 2 {
-		lost = []*Node{r.leader, r.acknowledging}
+		lost = []*Node{d.leader, d.acknowledging}
 	}
-	r.random.Shuffle(len(lost), func(first, second int) { lost[first], lost[second] = lost[second], lost[first] })
+	d.random.Shuffle(len(lost), func(first, second int) { lost[first], lost[second] = lost[second], lost[first] })
 	for _, node := range lost[:2] {
 		node.Kill()
 	}
@@ -97,40 +97,40 @@ func (r *reshaper) killOtherMembers() (lost []*Node) {
 }
 
 // interruptAnyChange returns at a random step of a change, with writes in flight.
-func (r *reshaper) interruptAnyChange() {
+func (d *splitMergeDriver) interruptAnyChange() {
 	isInterrupted := false
 	defer func() { isInterrupted = true }()
-	change, stepCount := r.replaceFollower, 4
-	if r.drawBool(0.5) {
-		change, stepCount = drawElement(r.random, r.splitShard, r.mergeShards), 1
+	change, stepCount := d.replaceFollower, 4
+	if d.drawBool(0.5) {
+		change, stepCount = drawElement(d.random, d.splitShard, d.mergeShards), 1
 	}
 	changeDuringWrites := func() {
 		for range 3 {
-			writer := r.client.clone()
-			r.Go(func() {
+			writer := d.client.clone()
+			d.Go(func() {
 				for writeCount := 0; !isInterrupted && writeCount < 40; writeCount++ {
-					writer.Write(r.drawTenant(), r.drawKey(), Write{})
+					writer.Write(d.drawTenant(), d.drawKey(), Write{})
 				}
 			})
 		}
 		change()
 	}
-	if r.drawBool(0.5) {
-		r.interruptChange(changeDuringWrites, stepCount, func() {})
+	if d.drawBool(0.5) {
+		d.interruptChange(changeDuringWrites, stepCount, func() {})
 		return
 	}
 	// The first steps of a merge change no generation.
-	r.Go(changeDuringWrites)
-	r.Sleep(r.drawDuration(0, 20*(r.config.NetworkLatency+r.config.SyncLatency)+2*r.config.EngineLatency))
+	d.Go(changeDuringWrites)
+	d.Sleep(d.drawDuration(0, 20*(d.config.NetworkLatency+d.config.SyncLatency)+2*d.config.EngineLatency))
 }
 
 // interruptMerge returns once the lagging node has applied a step of a merge, which a random delay rarely meets.
-func (r *reshaper) interruptMerge() {
-	r.forceChanges(1, r.splitShard)
-	r.Go(r.mergeShards)
-	for deadline := r.now + 2*time.Second; r.now < deadline; r.Sleep(max(r.config.NetworkLatency/4, 200*time.Microsecond)) {
-		for _, replica := range r.lagging.ListReplicas() {
-			if replica.IsMerging && r.drawBool(0.2) {
+func (d *splitMergeDriver) interruptMerge() {
+	d.forceChanges(1, d.splitShard)
+	d.Go(d.mergeShards)
+	for deadline := d.now + 2*time.Second; d.now < deadline; d.Sleep(max(d.config.NetworkLatency/4, 200*time.Microsecond)) {
+		for _, replica := range d.lagging.ListReplicas() {
+			if replica.IsMerging && d.drawBool(0.2) {
 				return
 			}
 		}
@@ -138,42 +138,42 @@ func (r *reshaper) interruptMerge() {
 }
 
 // rebuildWithout repeats the command until it succeeds. A surviving node may crash before or during it.
-func (r *reshaper) rebuildWithout(lost []*Node) {
-	survivors := slices.DeleteFunc(slices.Clone(r.Nodes), func(node *Node) bool { return slices.Contains(lost, node) })
-	crashes := task.NewGroup(&r.driver)
-	if delay := drawElement(r.random, 0, r.drawDuration(0, 9*time.Second)); r.drawBool(0.5) {
-		node, crash := drawElement(r.random, survivors...), drawElement(r.random, (*Node).Kill, r.cutPower)
+func (d *splitMergeDriver) rebuildWithout(lost []*Node) {
+	survivors := slices.DeleteFunc(slices.Clone(d.Nodes), func(node *Node) bool { return slices.Contains(lost, node) })
+	crashes := task.NewGroup(&d.driver)
+	if delay := drawElement(d.random, 0, d.drawDuration(0, 9*time.Second)); d.drawBool(0.5) {
+		node, crash := drawElement(d.random, survivors...), drawElement(d.random, (*Node).Kill, d.cutPower)
 		crashes.Go(func() {
-			r.Sleep(delay)
+			d.Sleep(delay)
 			crash(node)
 			node.Start()
 		})
 	}
-	r.Sleep(time.Second)
-	r.HealNetwork()
-	r.Sleep(r.drawDuration(0, 2*time.Second))
+	d.Sleep(time.Second)
+	d.HealNetwork()
+	d.Sleep(d.drawDuration(0, 2*time.Second))
 	for _, node := range survivors {
 		for _, replica := range node.ListReplicas() {
 			if replica.IsMerging {
-				r.counts["survivor in a merge"]++
+				d.counts["survivor in a merge"]++
 			} else if !replica.Route.Shard.IsStable() {
-				r.counts["survivor in a change of members"]++
+				d.counts["survivor in a change of members"]++
 			}
 		}
 	}
-	r.config.CallLossRate = 0 // The command needs every one of its calls.
+	d.config.CallLossRate = 0 // The command needs every one of its calls.
 	requestRebuild := func() error {
-		_, err := r.client.Rebuild(true, lost...)
+		_, err := d.client.Rebuild(true, lost...)
 		return err
 	}
-	r.waitForSuccess("the rebuild succeeds", requestRebuild)
+	d.waitForSuccess("the rebuild succeeds", requestRebuild)
 	crashes.Wait()
-	r.Sleep(2 * time.Second)
+	d.Sleep(2 * time.Second)
 	if slices.ContainsFunc(survivors, (*Node).isUnconfirmedOnlyVoter) {
-		r.waitForSuccess("the rebuild of an only voter succeeds", requestRebuild)
+		d.waitForSuccess("the rebuild of an only voter succeeds", requestRebuild)
 	}
 	for _, node := range lost {
-		if r.drawBool(0.5) {
+		if d.drawBool(0.5) {
 			node.WipeDisk()
 		}
 	}

@@ -1,7 +1,7 @@
 // Package sim runs whole clusters of the production code (package core and everything below it)
 // in virtual time, on simulated clocks, disks and networks. One seed determines a run.
 //
-// RunSeed draws a cluster, a workload and faults, and RunReshapeSeed aims those at splits and merges. RunScript runs a directed
+// RunSeed draws a cluster, a workload and faults, and RunSplitMergeSeed aims those at splits and merges. RunScript runs a directed
 // scenario. All then heal every fault, require that the cluster recovers, and pass the clients' history to package checker.
 //
 //	go test ./internal/testing/sim                                             the default seeds and the scenarios

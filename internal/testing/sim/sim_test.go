@@ -26,9 +26,9 @@ var (
 )
 
 const (
-	defaultSeedCount        = 200
-	defaultReshapeSeedCount = 40
-	progressInterval        = 5000
+	defaultSeedCount           = 200
+	defaultSplitMergeSeedCount = 40
+	progressInterval           = 5000
 )
 
 func TestMain(m *testing.M) {
@@ -133,8 +133,8 @@ func TestSeeds(t *testing.T) {
 	}
 }
 
-func TestReshapeSeeds(t *testing.T) {
-	totals := runSeeds(t, RunReshapeSeed, listSeeds(*firstSeed, getSeedCount(defaultReshapeSeedCount, 2)))
+func TestSplitMergeSeeds(t *testing.T) {
+	totals := runSeeds(t, RunSplitMergeSeed, listSeeds(*firstSeed, getSeedCount(defaultSplitMergeSeedCount, 2)))
 	if *seedCount > 0 || isQuickRun() {
 		return
 	}
@@ -144,7 +144,7 @@ func TestReshapeSeeds(t *testing.T) {
 }
 
 func TestRebuildSeeds(t *testing.T) {
-	totals := runSeeds(t, RunRebuildSeed, listSeeds(*firstSeed, getSeedCount(defaultReshapeSeedCount, 2)))
+	totals := runSeeds(t, RunRebuildSeed, listSeeds(*firstSeed, getSeedCount(defaultSplitMergeSeedCount, 2)))
 	if *seedCount > 0 || isQuickRun() {
 		return
 	}
@@ -154,7 +154,7 @@ func TestRebuildSeeds(t *testing.T) {
 }
 
 func TestMergeRebuildSeeds(t *testing.T) {
-	totals := runSeeds(t, RunMergeRebuildSeed, listSeeds(*firstSeed, getSeedCount(defaultReshapeSeedCount/2, 1)))
+	totals := runSeeds(t, RunMergeRebuildSeed, listSeeds(*firstSeed, getSeedCount(defaultSplitMergeSeedCount/2, 1)))
 	if *seedCount == 0 && !isQuickRun() {
 		require.Positive(t, totals["survivor in a merge"])
 	}

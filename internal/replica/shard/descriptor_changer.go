@@ -9,8 +9,8 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// reshaper proposes a leader's changes of the descriptor: of its members, splits and merges.
-type reshaper struct {
+// descriptorChanger proposes a leader's changes of the descriptor: of its members, splits and merges.
+type descriptorChanger struct {
 	*shardData
 	member        *consensus.Member
 	leader        *leadership
@@ -19,7 +19,7 @@ type reshaper struct {
 }
 
 // findChangeProblem says why the descriptor cannot be changed from generation now, or returns "".
-func (r *reshaper) findChangeProblem(generation uint64) string {
+func (r *descriptorChanger) findChangeProblem(generation uint64) string {
 	if generation != r.state.Shard.Generation || r.leader.hasPendingDescriptor() || r.state.Merge != nil || r.state.Shard.IsJoint() {
 		return "the descriptor has changed or is changing"
 	}
@@ -27,11 +27,11 @@ func (r *reshaper) findChangeProblem(generation uint64) string {
 }
 
 // evaluateChange adds the first entry of call's change to p, or says why the descriptor cannot be changed.
-func (r *reshaper) evaluateChange(call *Call, p *proposal) (problem string) {
+func (r *descriptorChanger) evaluateChange(call *Call, p *proposal) (problem string) {
 	if call.Request.Operation == wire.Operation_OPERATION_CHANGE_REPLICAS {
 		p.command.NewDescriptor, problem = r.planMembershipChange(call.Request)
 	} else {
-		p.command.Reshape, problem = r.planReshape(call)
+		p.command.SplitMerge, problem = r.planSplitMerge(call)
 	}
 	if problem == "" {
 		p.command.Generation = r.state.Shard.Generation
@@ -40,11 +40,11 @@ func (r *reshaper) evaluateChange(call *Call, p *proposal) (problem string) {
 	return problem
 }
 
-// planReshape returns the first step of a split or a merge.
-func (r *reshaper) planReshape(call *Call) (reshape *wire.Reshape, problem string) {
+// planSplitMerge returns the first step of a split or a merge.
+func (r *descriptorChanger) planSplitMerge(call *Call) (step *wire.SplitMerge, problem string) {
 	request, current := call.Request, r.state.Shard
 	problem = r.findChangeProblem(request.Generation)
-	reshape = &wire.Reshape{Shard: r.cloneForChange()}
+	step = &wire.SplitMerge{Shard: r.cloneForChange()}
 	switch {
 	case problem != "":
 	case current.ID() == keyspace.CatalogShard:
@@ -53,20 +53,20 @@ func (r *reshaper) planReshape(call *Call) (reshape *wire.Reshape, problem strin
 		problem = "a membership change is in progress"
 	case request.Operation == wire.Operation_OPERATION_MERGE:
 		right := r.host.FindDescriptor(keyspace.ShardID(request.OtherShardId))
-		reshape.Merge, problem = &wire.Merge{Partner: right}, r.findMergeProblem(right)
+		step.Merge, problem = &wire.Merge{Partner: right}, r.findMergeProblem(right)
 	default:
 		key := keyspace.MakeKey(call.tenant(), request.Key)
-		reshape.Created = reshape.Shard.CloneVT()
-		reshape.Shard.EndKey, reshape.Created.StartKey, reshape.Created.ShardId = key, key, request.OtherShardId
+		step.Created = step.Shard.CloneVT()
+		step.Shard.EndKey, step.Created.StartKey, step.Created.ShardId = key, key, request.OtherShardId
 		// The first replica campaigns first, so the new shard starts with this leader.
-		members, own := reshape.Created.Replicas, slices.IndexFunc(current.Replicas, func(member *wire.Replica) bool { return member.ID() == r.member.ID() })
+		members, own := step.Created.Replicas, slices.IndexFunc(current.Replicas, func(member *wire.Replica) bool { return member.ID() == r.member.ID() })
 		members[0], members[own] = members[own], members[0]
-		if bytes.Equal(key, current.StartKey) || r.host.GetEstablishment(reshape.Created.ID()) != EstablishmentUnknown {
+		if bytes.Equal(key, current.StartKey) || r.host.GetEstablishment(step.Created.ID()) != EstablishmentUnknown {
 			problem = "the key is the shard's start key, or other_shard_id is or was in use"
 		}
 	}
 	if problem != "" {
 		return nil, problem
 	}
-	return reshape, ""
+	return step, ""
 }

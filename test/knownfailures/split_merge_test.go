@@ -187,8 +187,8 @@ func TestRow17RetryAfterSplitAndRestartIsNotAppliedTwice(t *testing.T) {
 	original := sendPut()
 	second := f.owner.MakePut("k", "2").RequireSuccess(t, f.Nodes[0]).Timestamp
 
-	for _, reshape := range []func(){func() { f.split("j") }, func() { f.merge("a", "k") }} {
-		reshape()
+	for _, change := range []func(){func() { f.split("j") }, func() { f.merge("a", "k") }} {
+		change()
 		for _, restarts := range []bool{false, true} {
 			if restarts {
 				f.restartAll()

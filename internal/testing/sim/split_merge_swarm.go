@@ -13,17 +13,17 @@ import (
 // truncationDelay is long enough for a node with 16 KiB segments and frequent flushes to truncate its log past any entry.
 const truncationDelay = 8 * time.Second
 
-// reshaper changes the shards of a run of RunReshapeSeed.
-type reshaper struct {
+// splitMergeDriver changes the shards of a run of RunSplitMergeSeed.
+type splitMergeDriver struct {
 	*administrator
 	// leader, acknowledging and lagging have the replicas of the shard that the faults concern.
 	leader, acknowledging, lagging *Node
 }
 
-// RunReshapeSeed runs a random cluster and workload through the sequence of faults that endangers splits and merges:
+// RunSplitMergeSeed runs a random cluster and workload through the sequence of faults that endangers splits and merges:
 // one node lags, another crashes during a change, some snapshots arrive, and a disk is lost. The independent faults
 // of RunSeed reach that sequence in fewer than one of 100,000 seeds. trace may be nil.
-func RunReshapeSeed(seed uint64, trace io.Writer) Result {
+func RunSplitMergeSeed(seed uint64, trace io.Writer) Result {
 	random := rand.New(rand.NewPCG(seed, 2))
 	config := drawConfig(random)
 	config.NodeCount, config.ShardCount, config.SegmentBytes = drawElement(random, 3, 3, 4, 5, 5), 1, 16<<10
@@ -33,71 +33,71 @@ func RunReshapeSeed(seed uint64, trace io.Writer) Result {
 		tasks := s.startWorkers()
 		defer tasks.Wait()
 		defer func() { s.end = s.now }()
-		r := newReshaper(s)
+		r := newSplitMergeDriver(s)
 		r.changeShardsUnderFaults()
 		r.loseDiskDuringCatchUp()
 	})
 }
 
-func newReshaper(s *swarm) *reshaper {
-	return &reshaper{administrator: &administrator{
+func newSplitMergeDriver(s *swarm) *splitMergeDriver {
+	return &splitMergeDriver{administrator: &administrator{
 		swarm: s, client: s.NewClient(), maxInterval: drawElement[time.Duration](s.random, 10, 300, 1000) * time.Millisecond,
 	}}
 }
 
-func (r *reshaper) changeShardsUnderFaults() {
+func (d *splitMergeDriver) changeShardsUnderFaults() {
 	// A merge needs every replica, so the partition must follow its start.
-	isMerged := r.drawBool(0.3)
+	isMerged := d.drawBool(0.3)
 	if isMerged {
-		r.forceChanges(1+r.random.IntN(3), r.splitShard)
+		d.forceChanges(1+d.random.IntN(3), d.splitShard)
 	}
-	r.assignRoles()
+	d.assignRoles()
 	if isMerged {
-		r.interruptChange(r.mergeShards, 2, func() {
-			r.sleepUpTo(20 * (r.config.NetworkLatency + r.config.SyncLatency))
-			r.Partition(r.lagging)
+		d.interruptChange(d.mergeShards, 2, func() {
+			d.sleepUpTo(20 * (d.config.NetworkLatency + d.config.SyncLatency))
+			d.Partition(d.lagging)
 		})
 	}
-	r.Partition(r.lagging)
-	r.forceChanges(drawElement(r.random, 0, 1, 1, 1, 3), r.splitShard, r.splitShard, r.splitShard, r.splitShard, r.replaceFollower, r.transferLeader)
+	d.Partition(d.lagging)
+	d.forceChanges(drawElement(d.random, 0, 1, 1, 1, 3), d.splitShard, d.splitShard, d.splitShard, d.splitShard, d.replaceFollower, d.transferLeader)
 	crash := func() {
-		r.counts["crash at a descriptor change"]++
-		r.cutPower(r.acknowledging)
+		d.counts["crash at a descriptor change"]++
+		d.cutPower(d.acknowledging)
 	}
-	if len(r.Nodes) > 3 && r.drawBool(0.6) {
-		r.interruptChange(r.replaceFollower, 4, crash)
+	if len(d.Nodes) > 3 && d.drawBool(0.6) {
+		d.interruptChange(d.replaceFollower, 4, crash)
 	} else {
-		r.interruptChange(r.splitShard, 1, crash)
+		d.interruptChange(d.splitShard, 1, crash)
 	}
-	r.Sleep(drawElement(r.random, 0, time.Second, truncationDelay, truncationDelay))
+	d.Sleep(drawElement(d.random, 0, time.Second, truncationDelay, truncationDelay))
 }
 
-func (r *reshaper) loseDiskDuringCatchUp() {
-	r.HealNetwork()
-	for _, node := range r.Nodes {
-		r.dropRandomSnapshots(node)
+func (d *splitMergeDriver) loseDiskDuringCatchUp() {
+	d.HealNetwork()
+	for _, node := range d.Nodes {
+		d.dropRandomSnapshots(node)
 	}
-	if r.drawBool(0.3) {
-		r.acknowledging.Start()
+	if d.drawBool(0.3) {
+		d.acknowledging.Start()
 	}
-	if r.drawBool(0.3) {
-		r.cutPowerDuringEngineCall()
+	if d.drawBool(0.3) {
+		d.cutPowerDuringEngineCall()
 	}
-	r.Sleep(r.drawDuration(0, maxFaultDuration))
-	if r.drawBool(0.3) {
-		r.cutPower(drawElement(r.random, r.Nodes...))
+	d.Sleep(d.drawDuration(0, maxFaultDuration))
+	if d.drawBool(0.3) {
+		d.cutPower(drawElement(d.random, d.Nodes...))
 	}
-	drawElement(r.random, r.leader, r.leader, r.leader, r.drawNode()).WipeDisk()
-	r.sleepUpTo(2 * time.Second)
+	drawElement(d.random, d.leader, d.leader, d.leader, d.drawNode()).WipeDisk()
+	d.sleepUpTo(2 * time.Second)
 }
 
-func (r *reshaper) assignRoles() {
+func (d *splitMergeDriver) assignRoles() {
 	var descriptor *wire.Descriptor
-	descriptor, r.leader = r.Locate(r.tenants[0].ID, r.drawKey())
-	followers := r.listFollowers(descriptor, r.leader)
-	index := r.random.IntN(len(followers))
-	r.acknowledging, r.lagging = followers[index], followers[(index+1)%len(followers)]
-	r.Logf("%s leads, %s acknowledges and %s lags", r.leader, r.acknowledging, r.lagging)
+	descriptor, d.leader = d.Locate(d.tenants[0].ID, d.drawKey())
+	followers := d.listFollowers(descriptor, d.leader)
+	index := d.random.IntN(len(followers))
+	d.acknowledging, d.lagging = followers[index], followers[(index+1)%len(followers)]
+	d.Logf("%s leads, %s acknowledges and %s lags", d.leader, d.acknowledging, d.lagging)
 }
 
 func (c *Cluster) listFollowers(descriptor *wire.Descriptor, leader *Node) []*Node {
@@ -109,32 +109,32 @@ func (c *Cluster) listNonMembers(descriptor *wire.Descriptor) []*Node {
 }
 
 // replaceFollower moves a replica of any shard but the catalog.
-func (r *reshaper) replaceFollower() {
-	routes := slices.DeleteFunc(r.ListRoutes(), func(route *wire.Route) bool {
-		return route.Shard.ID() == keyspace.CatalogShard || len(route.Shard.Replicas) == len(r.Nodes)
+func (d *splitMergeDriver) replaceFollower() {
+	routes := slices.DeleteFunc(d.ListRoutes(), func(route *wire.Route) bool {
+		return route.Shard.ID() == keyspace.CatalogShard || len(route.Shard.Replicas) == len(d.Nodes)
 	})
 	if len(routes) > 0 {
-		descriptor := drawElement(r.random, routes...).Shard
-		r.replaceReplica(descriptor, drawElement(r.random, r.listNonMembers(descriptor)...).id,
-			drawElement(r.random, r.acknowledging, r.acknowledging, r.lagging).id)
+		descriptor := drawElement(d.random, routes...).Shard
+		d.replaceReplica(descriptor, drawElement(d.random, d.listNonMembers(descriptor)...).id,
+			drawElement(d.random, d.acknowledging, d.acknowledging, d.lagging).id)
 	}
 }
 
-func (r *reshaper) forceChanges(count int, changes ...func()) {
+func (d *splitMergeDriver) forceChanges(count int, changes ...func()) {
 	for range count {
-		r.prepare()
-		drawElement(r.random, changes...)()
+		d.prepare()
+		drawElement(d.random, changes...)()
 	}
 }
 
 // interruptChange requests change, and calls fault right after the first replica has applied one of
 // the next stepCount descriptors. It returns without a fault if those do not appear within 2 s.
-func (r *reshaper) interruptChange(change func(), stepCount int, fault func()) {
-	r.prepare()
-	target := r.sumGenerations() + 1 + r.random.Uint64N(uint64(stepCount))
-	r.Go(change)
-	for deadline := r.now + 2*time.Second; r.now < deadline; r.Sleep(max(r.config.NetworkLatency/4, 200*time.Microsecond)) {
-		if r.sumGenerations() >= target {
+func (d *splitMergeDriver) interruptChange(change func(), stepCount int, fault func()) {
+	d.prepare()
+	target := d.sumGenerations() + 1 + d.random.Uint64N(uint64(stepCount))
+	d.Go(change)
+	for deadline := d.now + 2*time.Second; d.now < deadline; d.Sleep(max(d.config.NetworkLatency/4, 200*time.Microsecond)) {
+		if d.sumGenerations() >= target {
 			fault()
 			return
 		}

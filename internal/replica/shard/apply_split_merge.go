@@ -10,15 +10,15 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// applyReshape takes a reshape that shares no memory with its entry.
-func (r *Replica) applyReshape(reshape *wire.Reshape) {
+// applySplitMerge takes a step that shares no memory with its entry.
+func (r *Replica) applySplitMerge(step *wire.SplitMerge) {
 	batch, stamp := r.host.Batch(), hlc.Timestamp(r.state.Stamp)
 	previous := r.view
-	r.state.Shard, r.state.Merge = reshape.Shard, reshape.Merge
+	r.state.Shard, r.state.Merge = step.Shard, step.Merge
 	r.view = newView(r.state, r.holds)
 	r.view.checksumFloor.Store(previous.checksumFloor.Load())
 	// Reads and sweeps in progress are dropped unless the step changes neither the span nor its owner (G4).
-	if reshape.Created != nil || reshape.Absorbed != nil || previous.IsFrozen != r.view.IsFrozen {
+	if step.Created != nil || step.Absorbed != nil || previous.IsFrozen != r.view.IsFrozen {
 		previous.invalidate()
 	} else {
 		r.view = previous
@@ -26,15 +26,15 @@ func (r *Replica) applyReshape(reshape *wire.Reshape) {
 	r.merge = mergeProgress{}
 	r.recordGarbage(r.state.Stamp)
 	switch {
-	case reshape.Created != nil:
-		r.applySplit(reshape.Created)
+	case step.Created != nil:
+		r.applySplit(step.Created)
 		r.load.reset()
-	case reshape.Absorbed != nil:
-		r.absorb(previous.Span, reshape.Absorbed, reshape.AbsorbedFences, mvcc.DecodeHolds(reshape.AbsorbedHolds))
-		batch.MergeShard(r.state.Shard.ID(), reshape.Absorbed.Shard, stamp)
-		r.state.MemberRuns = consensus.MergeMemberRuns(r.state.Shard, r.state.MemberRuns, reshape.Absorbed.MemberRuns)
+	case step.Absorbed != nil:
+		r.absorb(previous.Span, step.Absorbed, step.AbsorbedFences, mvcc.DecodeHolds(step.AbsorbedHolds))
+		batch.MergeShard(r.state.Shard.ID(), step.Absorbed.Shard, stamp)
+		r.state.MemberRuns = consensus.MergeMemberRuns(r.state.Shard, r.state.MemberRuns, step.Absorbed.MemberRuns)
 		r.Member.ObserveMerge()
-		r.host.AbsorbReplica(reshape.Absorbed.Shard)
+		r.host.AbsorbReplica(step.Absorbed.Shard)
 	}
 	if l := r.leader; l != nil {
 		l.ScheduleSync()
