@@ -24,8 +24,8 @@
 #define UNBLOCK_BEFORE_COMMIT    9
 #define REMOVAL_WITHOUT_SYNC_ID  10
 #define STALE_READ               11
-#define NO_WITNESS               12
-#define WITNESS_NOT_DURABLE      13
+#define NO_OBSERVED_SYNC         12
+#define OBSERVED_SYNC_NOT_DURABLE 13
 
 #include "common.h"
 #include "disk_history.h"
@@ -60,7 +60,7 @@ short exposedSyncs; /* Acknowledged to the excluded peer, or to an ended run of 
 
 #define ALLOWED  0
 #define EXCLUDED 1
-byte witnessedSync[2]; /* What each peer saw when it last answered. Durable. */
+byte observedSync[2]; /* What each peer saw when it last answered. Durable. */
 
 /* With TWO_MACHINES, one machine's boot record may keep this state CONFIRMED although the disk has since run on another. */
 #ifndef TWO_MACHINES
@@ -70,7 +70,7 @@ byte recordedSync;
 
 #define IS_ACCEPTED(request) (request.syncId != 0 && \
 	(CONTAINS(request.history, catalog.syncId) || IS_MUTANT(UPDATE_OF_ANY_HISTORY) || IS_MUTANT(NO_HISTORY_CHECK)))
-#define IS_ADMITTED_BY(peer) (CONTAINS(disk.history, witnessedSync[peer]) || IS_MUTANT(NO_WITNESS))
+#define IS_ADMITTED_BY(peer) (CONTAINS(disk.history, observedSync[peer]) || IS_MUTANT(NO_OBSERVED_SYNC))
 
 inline commitUpdate(request) {
 	SET(catalog, 0, (IS_MUTANT(REMOVAL_WITHOUT_SYNC_ID) && !request.listsReplica -> 0 : request.syncId), request.listsReplica, request.hasPresentRun)
@@ -99,7 +99,7 @@ inline sendAcknowledgement(syncSet) {
 
 /* The peers now rely on a new sync for whatever the disk had forgotten. */
 inline confirmReplica() {
-	witnessedSync[ALLOWED] = disk.lastSync; isConfirmed = true; syncAllowList();
+	observedSync[ALLOWED] = disk.lastSync; isConfirmed = true; syncAllowList();
 	WHEN((coveredSyncs & ~disk.history) != 0) coveredSyncs = ONLY(disk.lastSync) DONE;
 	WHEN((exposedSyncs & ~disk.history) != 0) exposedSyncs = ONLY(disk.lastSync) DONE
 }
@@ -139,7 +139,7 @@ end:
 
 	/* Recovery, with both answers or with the checkpoint. */
 	STEP(phase == IDLE && !isConfirmed && IS_ADMITTED_BY(ALLOWED) && IS_ADMITTED_BY(EXCLUDED) && MAY_SYNC)
-		witnessedSync[EXCLUDED] = disk.lastSync; confirmReplica() END
+		observedSync[EXCLUDED] = disk.lastSync; confirmReplica() END
 	STEP(phase == IDLE && !isConfirmed) rewriteCheckpoint(catalog) END
 	STEP(IS_MUTANT(STALE_READ)) SET(delayed, 0, catalog.syncId, catalog.listsReplica, catalog.hasPresentRun) END
 	STEP(IS_MUTANT(STALE_READ) && phase == IDLE && !isConfirmed) rewriteCheckpoint(delayed) END
@@ -152,7 +152,7 @@ end:
 	STEP(true)
 		exposedSyncs = exposedSyncs | coveredSyncs; coveredSyncs = 0;
 		catalog.hasPresentRun = false; update.hasPresentRun = false; delayed.hasPresentRun = false END
-	STEP(IS_MUTANT(WITNESS_NOT_DURABLE)) witnessedSync[EXCLUDED] = 0 END
+	STEP(IS_MUTANT(OBSERVED_SYNC_NOT_DURABLE)) observedSync[EXCLUDED] = 0 END
 	STEP(true) COPY(image, disk) END
 	STEP(phase != DOWN) stopRun() END
 	STEP(TWO_MACHINES && isConfirmed) recordedSync = disk.lastSync; stopRun() END

@@ -35,7 +35,7 @@ func TestCloneOfAllNodesLeavesTheClusterUnchanged(t *testing.T) {
 	testCloneOfAllNodes(t, localcluster.Config{})
 }
 
-// With two shards beside the catalog, many pairs of nodes share none, and have no witness of each other.
+// With two shards beside the catalog, many pairs of nodes share none, and have no observed sync of each other.
 func TestCloneOfSevenSecuredNodesLeavesTheClusterUnchanged(t *testing.T) {
 	testCloneOfAllNodes(t, localcluster.Config{NodeCount: 7, ShardCount: 2, IsSecure: true})
 }
@@ -92,7 +92,7 @@ func TestOriginalOfAMovedNodeIsRefused(t *testing.T) {
 	f.checkAndWrite(f.Nodes[1])
 	require.Equal(t, id, f.waitForLiveID(moved, ""))
 
-	// Only the witnesses can refuse it while the moved node is down.
+	// Only the observed syncs can refuse it while the moved node is down.
 	moved.Kill()
 	require.NoError(t, f.runCopy(original, moved.Address))
 	require.NoError(t, moved.PowerOff())

@@ -134,9 +134,9 @@ func TestNodeOfTwoOpensItsNewestDirectoryAfterAnOlderCopyHasRun(t *testing.T) {
 	require.NoError(t, node.RestoreData(older))
 	require.NoError(t, node.Restart())
 	require.Eventually(t, func() bool {
-		// Until a run's first sync, the witness names the previous run.
-		witness, record, _ := bootMemory.Load()
-		return witness != nil && witness.BootId == record.BootId
+		// Until a run's first sync, the observed sync names the previous run.
+		observed, record, _ := bootMemory.Load()
+		return observed != nil && observed.BootId == record.BootId
 	}, testTimeout, pollInterval, "the older copy did not open its store")
 	require.NoError(t, node.RestoreData(newest))
 	require.NoError(t, peer.Restart())

@@ -195,7 +195,7 @@ type Announcement struct {
 	Plan *BootstrapPlan `protobuf:"bytes,8,opt,name=plan,proto3" json:"plan,omitempty"`
 	// The sender's AbsentNodes.lost_node_ids.
 	LostNodeIds []uint64 `protobuf:"varint,80,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`
-	// The sender's runs and witnesses, while its store is open.
+	// The sender's runs and observed syncs, while its store is open.
 	PeerRecord *PeerRecord `protobuf:"bytes,81,opt,name=peer_record,json=peerRecord,proto3" json:"peer_record,omitempty"`
 	// In an uninitialized node's response to an initializing one: its Identity.initiators.
 	Initiators []string `protobuf:"bytes,82,rep,name=initiators,proto3" json:"initiators,omitempty"`

@@ -1,10 +1,10 @@
 package wire
 
-// FindWitness returns the record's witness of the node with nodeID, or nil.
-func (r *PeerRecord) FindWitness(nodeID uint64) *Witness {
-	for _, witness := range r.GetWitnesses() {
-		if witness.GetNodeId() == nodeID {
-			return witness
+// FindObservedSync returns the record's observed sync of the node with nodeID, or nil.
+func (r *PeerRecord) FindObservedSync(nodeID uint64) *ObservedSync {
+	for _, observed := range r.GetObservedSyncs() {
+		if observed.GetNodeId() == nodeID {
+			return observed
 		}
 	}
 	return nil

@@ -77,8 +77,8 @@ func (x *Run) GetStartSequence() uint64 {
 	return 0
 }
 
-// Witness is a log sequence number that one run of a node has synced.
-type Witness struct {
+// ObservedSync is a log sequence number that one run of a node has synced.
+type ObservedSync struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	NodeId        uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	BootId        uint64                 `protobuf:"fixed64,2,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
@@ -87,20 +87,20 @@ type Witness struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Witness) Reset() {
-	*x = Witness{}
+func (x *ObservedSync) Reset() {
+	*x = ObservedSync{}
 	mi := &file_internal_wire_restart_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Witness) String() string {
+func (x *ObservedSync) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Witness) ProtoMessage() {}
+func (*ObservedSync) ProtoMessage() {}
 
-func (x *Witness) ProtoReflect() protoreflect.Message {
+func (x *ObservedSync) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_wire_restart_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -112,26 +112,26 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Witness.ProtoReflect.Descriptor instead.
-func (*Witness) Descriptor() ([]byte, []int) {
+// Deprecated: Use ObservedSync.ProtoReflect.Descriptor instead.
+func (*ObservedSync) Descriptor() ([]byte, []int) {
 	return file_internal_wire_restart_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *Witness) GetNodeId() uint64 {
+func (x *ObservedSync) GetNodeId() uint64 {
 	if x != nil {
 		return x.NodeId
 	}
 	return 0
 }
 
-func (x *Witness) GetBootId() uint64 {
+func (x *ObservedSync) GetBootId() uint64 {
 	if x != nil {
 		return x.BootId
 	}
 	return 0
 }
 
-func (x *Witness) GetSequence() uint64 {
+func (x *ObservedSync) GetSequence() uint64 {
 	if x != nil {
 		return x.Sequence
 	}
@@ -342,11 +342,11 @@ func (x *BootRecord) GetConfirmedSpans() []*KeySpan {
 	return nil
 }
 
-// Checkpoint is a node's promise in the catalog (R4): a disk that includes witness holds
+// Checkpoint is a node's promise in the catalog (R4): a disk that includes observed_sync holds
 // everything that the node has done for spans, apart from its exchanges with peers.
 type Checkpoint struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Witness *Witness               `protobuf:"bytes,1,opt,name=witness,proto3" json:"witness,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	ObservedSync *ObservedSync          `protobuf:"bytes,1,opt,name=observed_sync,json=observedSync,proto3" json:"observed_sync,omitempty"`
 	// Empty if the node promises nothing.
 	Spans []*KeySpan `protobuf:"bytes,2,rep,name=spans,proto3" json:"spans,omitempty"`
 	// In node order.
@@ -385,9 +385,9 @@ func (*Checkpoint) Descriptor() ([]byte, []int) {
 	return file_internal_wire_restart_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *Checkpoint) GetWitness() *Witness {
+func (x *Checkpoint) GetObservedSync() *ObservedSync {
 	if x != nil {
-		return x.Witness
+		return x.ObservedSync
 	}
 	return nil
 }
@@ -410,7 +410,7 @@ func (x *Checkpoint) GetPeers() []*PeerRun {
 type CheckpointRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	NodeId uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	// Unset for a read. It is stored only if the stored witness has expected_sequence, which is below its own, and runs includes that witness.
+	// Unset for a read. It is stored only if the stored observed sync has expected_sequence, which is below its own, and runs includes that observed sync.
 	Checkpoint       *Checkpoint `protobuf:"bytes,2,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	Runs             []*Run      `protobuf:"bytes,3,rep,name=runs,proto3" json:"runs,omitempty"`
 	ExpectedSequence uint64      `protobuf:"varint,4,opt,name=expected_sequence,json=expectedSequence,proto3" json:"expected_sequence,omitempty"`
@@ -483,8 +483,8 @@ const file_internal_wire_restart_proto_rawDesc = "" +
 	"\x1binternal/wire/restart.proto\x12\x16driftproof.internal.v1\"E\n" +
 	"\x03Run\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12%\n" +
-	"\x0estart_sequence\x18\x02 \x01(\x04R\rstartSequence\"W\n" +
-	"\aWitness\x12\x17\n" +
+	"\x0estart_sequence\x18\x02 \x01(\x04R\rstartSequence\"\\\n" +
+	"\fObservedSync\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\";\n" +
@@ -499,10 +499,10 @@ const file_internal_wire_restart_proto_rawDesc = "" +
 	"\n" +
 	"BootRecord\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12H\n" +
-	"\x0fconfirmed_spans\x18\x02 \x03(\v2\x1f.driftproof.internal.v1.KeySpanR\x0econfirmedSpans\"\xb5\x01\n" +
+	"\x0fconfirmed_spans\x18\x02 \x03(\v2\x1f.driftproof.internal.v1.KeySpanR\x0econfirmedSpans\"\xc5\x01\n" +
 	"\n" +
-	"Checkpoint\x129\n" +
-	"\awitness\x18\x01 \x01(\v2\x1f.driftproof.internal.v1.WitnessR\awitness\x125\n" +
+	"Checkpoint\x12I\n" +
+	"\robserved_sync\x18\x01 \x01(\v2$.driftproof.internal.v1.ObservedSyncR\fobservedSync\x125\n" +
 	"\x05spans\x18\x02 \x03(\v2\x1f.driftproof.internal.v1.KeySpanR\x05spans\x125\n" +
 	"\x05peers\x18\x03 \x03(\v2\x1f.driftproof.internal.v1.PeerRunR\x05peers\"\xce\x01\n" +
 	"\x11CheckpointRequest\x12\x17\n" +
@@ -528,7 +528,7 @@ func file_internal_wire_restart_proto_rawDescGZIP() []byte {
 var file_internal_wire_restart_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_wire_restart_proto_goTypes = []any{
 	(*Run)(nil),               // 0: driftproof.internal.v1.Run
-	(*Witness)(nil),           // 1: driftproof.internal.v1.Witness
+	(*ObservedSync)(nil),      // 1: driftproof.internal.v1.ObservedSync
 	(*PeerRun)(nil),           // 2: driftproof.internal.v1.PeerRun
 	(*KeySpan)(nil),           // 3: driftproof.internal.v1.KeySpan
 	(*AllowList)(nil),         // 4: driftproof.internal.v1.AllowList
@@ -538,7 +538,7 @@ var file_internal_wire_restart_proto_goTypes = []any{
 }
 var file_internal_wire_restart_proto_depIdxs = []int32{
 	3, // 0: driftproof.internal.v1.BootRecord.confirmed_spans:type_name -> driftproof.internal.v1.KeySpan
-	1, // 1: driftproof.internal.v1.Checkpoint.witness:type_name -> driftproof.internal.v1.Witness
+	1, // 1: driftproof.internal.v1.Checkpoint.observed_sync:type_name -> driftproof.internal.v1.ObservedSync
 	3, // 2: driftproof.internal.v1.Checkpoint.spans:type_name -> driftproof.internal.v1.KeySpan
 	2, // 3: driftproof.internal.v1.Checkpoint.peers:type_name -> driftproof.internal.v1.PeerRun
 	6, // 4: driftproof.internal.v1.CheckpointRequest.checkpoint:type_name -> driftproof.internal.v1.Checkpoint

@@ -38,11 +38,11 @@ func (m *Run) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Witness) CloneVT() *Witness {
+func (m *ObservedSync) CloneVT() *ObservedSync {
 	if m == nil {
-		return (*Witness)(nil)
+		return (*ObservedSync)(nil)
 	}
-	r := new(Witness)
+	r := new(ObservedSync)
 	r.NodeId = m.NodeId
 	r.BootId = m.BootId
 	r.Sequence = m.Sequence
@@ -53,7 +53,7 @@ func (m *Witness) CloneVT() *Witness {
 	return r
 }
 
-func (m *Witness) CloneMessageVT() proto.Message {
+func (m *ObservedSync) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -151,7 +151,7 @@ func (m *Checkpoint) CloneVT() *Checkpoint {
 		return (*Checkpoint)(nil)
 	}
 	r := new(Checkpoint)
-	r.Witness = m.Witness.CloneVT()
+	r.ObservedSync = m.ObservedSync.CloneVT()
 	if rhs := m.Spans; rhs != nil {
 		tmpContainer := make([]*KeySpan, len(rhs))
 		for k, v := range rhs {
@@ -247,7 +247,7 @@ func (m *Run) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Witness) MarshalVT() (dAtA []byte, err error) {
+func (m *ObservedSync) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -260,12 +260,12 @@ func (m *Witness) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Witness) MarshalToVT(dAtA []byte) (int, error) {
+func (m *ObservedSync) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Witness) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *ObservedSync) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -545,8 +545,8 @@ func (m *Checkpoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x12
 		}
 	}
-	if m.Witness != nil {
-		size, err := m.Witness.MarshalToSizedBufferVT(dAtA[:i])
+	if m.ObservedSync != nil {
+		size, err := m.ObservedSync.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -639,7 +639,7 @@ func (m *Run) SizeVT() (n int) {
 	return n
 }
 
-func (m *Witness) SizeVT() (n int) {
+func (m *ObservedSync) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -734,8 +734,8 @@ func (m *Checkpoint) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.Witness != nil {
-		l = m.Witness.SizeVT()
+	if m.ObservedSync != nil {
+		l = m.ObservedSync.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.Spans) > 0 {
@@ -860,7 +860,7 @@ func (m *Run) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Witness) UnmarshalVT(dAtA []byte) error {
+func (m *ObservedSync) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -883,10 +883,10 @@ func (m *Witness) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Witness: wiretype end group for non-group")
+			return fmt.Errorf("proto: ObservedSync: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Witness: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: ObservedSync: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -1411,7 +1411,7 @@ func (m *Checkpoint) UnmarshalVT(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Witness", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ObservedSync", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -1438,10 +1438,10 @@ func (m *Checkpoint) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Witness == nil {
-				m.Witness = &Witness{}
+			if m.ObservedSync == nil {
+				m.ObservedSync = &ObservedSync{}
 			}
-			if err := m.Witness.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.ObservedSync.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -1774,7 +1774,7 @@ func (m *Run) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Witness) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *ObservedSync) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -1797,10 +1797,10 @@ func (m *Witness) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Witness: wiretype end group for non-group")
+			return fmt.Errorf("proto: ObservedSync: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Witness: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: ObservedSync: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -2319,7 +2319,7 @@ func (m *Checkpoint) UnmarshalVTUnsafe(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Witness", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ObservedSync", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -2346,10 +2346,10 @@ func (m *Checkpoint) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Witness == nil {
-				m.Witness = &Witness{}
+			if m.ObservedSync == nil {
+				m.ObservedSync = &ObservedSync{}
 			}
-			if err := m.Witness.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.ObservedSync.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -365,7 +365,7 @@ type ShardState struct {
 	// The right half of the last split, until the next membership change; else 0. Both halves have had the same members since.
 	SplitOffShardId uint64 `protobuf:"varint,10,opt,name=split_off_shard_id,json=splitOffShardId,proto3" json:"split_off_shard_id,omitempty"`
 	// A run that each member's disk must include, as of the last promotion of a learner (R5).
-	MemberRuns []*Witness `protobuf:"bytes,12,rep,name=member_runs,json=memberRuns,proto3" json:"member_runs,omitempty"`
+	MemberRuns []*ObservedSync `protobuf:"bytes,12,rep,name=member_runs,json=memberRuns,proto3" json:"member_runs,omitempty"`
 	// The SafePoint.version that the watermark and the holds come from.
 	SafePointVersion uint64 `protobuf:"varint,20,opt,name=safe_point_version,json=safePointVersion,proto3" json:"safe_point_version,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -465,7 +465,7 @@ func (x *ShardState) GetSplitOffShardId() uint64 {
 	return 0
 }
 
-func (x *ShardState) GetMemberRuns() []*Witness {
+func (x *ShardState) GetMemberRuns() []*ObservedSync {
 	if x != nil {
 		return x.MemberRuns
 	}
@@ -995,7 +995,7 @@ type Command struct {
 	// Logs of format version 1 may have it. It has no effect.
 	RestoredMembers [][]byte `protobuf:"bytes,11,rep,name=restored_members,json=restoredMembers,proto3" json:"restored_members,omitempty"`
 	// With the promotion of a learner: updates ShardState.member_runs.
-	MemberRuns    []*Witness `protobuf:"bytes,12,rep,name=member_runs,json=memberRuns,proto3" json:"member_runs,omitempty"`
+	MemberRuns    []*ObservedSync `protobuf:"bytes,12,rep,name=member_runs,json=memberRuns,proto3" json:"member_runs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1107,7 +1107,7 @@ func (x *Command) GetRestoredMembers() [][]byte {
 	return nil
 }
 
-func (x *Command) GetMemberRuns() []*Witness {
+func (x *Command) GetMemberRuns() []*ObservedSync {
 	if x != nil {
 		return x.MemberRuns
 	}
@@ -1134,7 +1134,7 @@ const file_internal_wire_shard_proto_rawDesc = "" +
 	"\tstart_key\x18\x03 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x04 \x01(\fR\x06endKey\x12;\n" +
 	"\breplicas\x18\x05 \x03(\v2\x1f.driftproof.internal.v1.ReplicaR\breplicas\x12&\n" +
-	"\x0fnext_replica_id\x18\x06 \x01(\x04R\rnextReplicaId\"\xf4\x03\n" +
+	"\x0fnext_replica_id\x18\x06 \x01(\x04R\rnextReplicaId\"\xf9\x03\n" +
 	"\n" +
 	"ShardState\x128\n" +
 	"\x05shard\x18\x01 \x01(\v2\".driftproof.internal.v1.DescriptorR\x05shard\x12#\n" +
@@ -1146,8 +1146,8 @@ const file_internal_wire_shard_proto_rawDesc = "" +
 	"\bmin_term\x18\b \x01(\x04R\aminTerm\x127\n" +
 	"\x06splits\x18\t \x03(\v2\x1f.driftproof.internal.v1.EntryIDR\x06splits\x12+\n" +
 	"\x12split_off_shard_id\x18\n" +
-	" \x01(\x04R\x0fsplitOffShardId\x12@\n" +
-	"\vmember_runs\x18\f \x03(\v2\x1f.driftproof.internal.v1.WitnessR\n" +
+	" \x01(\x04R\x0fsplitOffShardId\x12E\n" +
+	"\vmember_runs\x18\f \x03(\v2$.driftproof.internal.v1.ObservedSyncR\n" +
 	"memberRuns\x12,\n" +
 	"\x12safe_point_version\x18\x14 \x01(\x04R\x10safePointVersionJ\x04\b\x05\x10\x06J\x04\b\v\x10\f\"A\n" +
 	"\x04Hold\x12\x1b\n" +
@@ -1189,7 +1189,7 @@ const file_internal_wire_shard_proto_rawDesc = "" +
 	"request_id\x18\x06 \x01(\fR\trequestId\x12!\n" +
 	"\frecord_retry\x18\a \x01(\bR\vrecordRetry\x123\n" +
 	"\x15continues_transaction\x18\b \x01(\bR\x14continuesTransaction\x12!\n" +
-	"\fcontent_hash\x18\t \x01(\x06R\vcontentHash\"\xd0\x04\n" +
+	"\fcontent_hash\x18\t \x01(\x06R\vcontentHash\"\xd5\x04\n" +
 	"\aCommand\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12>\n" +
 	"\tmutations\x18\x02 \x03(\v2 .driftproof.internal.v1.MutationR\tmutations\x12\x14\n" +
@@ -1206,8 +1206,8 @@ const file_internal_wire_shard_proto_rawDesc = "" +
 	"\vsplit_merge\x18\n" +
 	" \x01(\v2\".driftproof.internal.v1.SplitMergeR\n" +
 	"splitMerge\x12)\n" +
-	"\x10restored_members\x18\v \x03(\fR\x0frestoredMembers\x12@\n" +
-	"\vmember_runs\x18\f \x03(\v2\x1f.driftproof.internal.v1.WitnessR\n" +
+	"\x10restored_members\x18\v \x03(\fR\x0frestoredMembers\x12E\n" +
+	"\vmember_runs\x18\f \x03(\v2$.driftproof.internal.v1.ObservedSyncR\n" +
 	"memberRunsJ\x04\b\x05\x10\x06*b\n" +
 	"\x04Role\x12\x0e\n" +
 	"\n" +
@@ -1242,21 +1242,21 @@ func file_internal_wire_shard_proto_rawDescGZIP() []byte {
 var file_internal_wire_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_internal_wire_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_wire_shard_proto_goTypes = []any{
-	(Role)(0),          // 0: driftproof.internal.v1.Role
-	(MergePhase)(0),    // 1: driftproof.internal.v1.MergePhase
-	(MutationKind)(0),  // 2: driftproof.internal.v1.MutationKind
-	(*Replica)(nil),    // 3: driftproof.internal.v1.Replica
-	(*Descriptor)(nil), // 4: driftproof.internal.v1.Descriptor
-	(*ShardState)(nil), // 5: driftproof.internal.v1.ShardState
-	(*Hold)(nil),       // 6: driftproof.internal.v1.Hold
-	(*HoldChange)(nil), // 7: driftproof.internal.v1.HoldChange
-	(*EntryID)(nil),    // 8: driftproof.internal.v1.EntryID
-	(*Merge)(nil),      // 9: driftproof.internal.v1.Merge
-	(*SplitMerge)(nil), // 10: driftproof.internal.v1.SplitMerge
-	(*Fence)(nil),      // 11: driftproof.internal.v1.Fence
-	(*Mutation)(nil),   // 12: driftproof.internal.v1.Mutation
-	(*Command)(nil),    // 13: driftproof.internal.v1.Command
-	(*Witness)(nil),    // 14: driftproof.internal.v1.Witness
+	(Role)(0),            // 0: driftproof.internal.v1.Role
+	(MergePhase)(0),      // 1: driftproof.internal.v1.MergePhase
+	(MutationKind)(0),    // 2: driftproof.internal.v1.MutationKind
+	(*Replica)(nil),      // 3: driftproof.internal.v1.Replica
+	(*Descriptor)(nil),   // 4: driftproof.internal.v1.Descriptor
+	(*ShardState)(nil),   // 5: driftproof.internal.v1.ShardState
+	(*Hold)(nil),         // 6: driftproof.internal.v1.Hold
+	(*HoldChange)(nil),   // 7: driftproof.internal.v1.HoldChange
+	(*EntryID)(nil),      // 8: driftproof.internal.v1.EntryID
+	(*Merge)(nil),        // 9: driftproof.internal.v1.Merge
+	(*SplitMerge)(nil),   // 10: driftproof.internal.v1.SplitMerge
+	(*Fence)(nil),        // 11: driftproof.internal.v1.Fence
+	(*Mutation)(nil),     // 12: driftproof.internal.v1.Mutation
+	(*Command)(nil),      // 13: driftproof.internal.v1.Command
+	(*ObservedSync)(nil), // 14: driftproof.internal.v1.ObservedSync
 }
 var file_internal_wire_shard_proto_depIdxs = []int32{
 	0,  // 0: driftproof.internal.v1.Replica.role:type_name -> driftproof.internal.v1.Role
@@ -1264,7 +1264,7 @@ var file_internal_wire_shard_proto_depIdxs = []int32{
 	4,  // 2: driftproof.internal.v1.ShardState.shard:type_name -> driftproof.internal.v1.Descriptor
 	9,  // 3: driftproof.internal.v1.ShardState.merge:type_name -> driftproof.internal.v1.Merge
 	8,  // 4: driftproof.internal.v1.ShardState.splits:type_name -> driftproof.internal.v1.EntryID
-	14, // 5: driftproof.internal.v1.ShardState.member_runs:type_name -> driftproof.internal.v1.Witness
+	14, // 5: driftproof.internal.v1.ShardState.member_runs:type_name -> driftproof.internal.v1.ObservedSync
 	6,  // 6: driftproof.internal.v1.HoldChange.added:type_name -> driftproof.internal.v1.Hold
 	6,  // 7: driftproof.internal.v1.HoldChange.released:type_name -> driftproof.internal.v1.Hold
 	1,  // 8: driftproof.internal.v1.Merge.phase:type_name -> driftproof.internal.v1.MergePhase
@@ -1281,7 +1281,7 @@ var file_internal_wire_shard_proto_depIdxs = []int32{
 	7,  // 19: driftproof.internal.v1.Command.hold_change:type_name -> driftproof.internal.v1.HoldChange
 	4,  // 20: driftproof.internal.v1.Command.new_descriptor:type_name -> driftproof.internal.v1.Descriptor
 	10, // 21: driftproof.internal.v1.Command.split_merge:type_name -> driftproof.internal.v1.SplitMerge
-	14, // 22: driftproof.internal.v1.Command.member_runs:type_name -> driftproof.internal.v1.Witness
+	14, // 22: driftproof.internal.v1.Command.member_runs:type_name -> driftproof.internal.v1.ObservedSync
 	23, // [23:23] is the sub-list for method output_type
 	23, // [23:23] is the sub-list for method input_type
 	23, // [23:23] is the sub-list for extension type_name

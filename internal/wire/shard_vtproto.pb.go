@@ -98,7 +98,7 @@ func (m *ShardState) CloneVT() *ShardState {
 		r.Splits = tmpContainer
 	}
 	if rhs := m.MemberRuns; rhs != nil {
-		tmpContainer := make([]*Witness, len(rhs))
+		tmpContainer := make([]*ObservedSync, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
@@ -322,7 +322,7 @@ func (m *Command) CloneVT() *Command {
 		r.RestoredMembers = tmpContainer
 	}
 	if rhs := m.MemberRuns; rhs != nil {
-		tmpContainer := make([]*Witness, len(rhs))
+		tmpContainer := make([]*ObservedSync, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
@@ -2100,7 +2100,7 @@ func (m *ShardState) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.MemberRuns = append(m.MemberRuns, &Witness{})
+			m.MemberRuns = append(m.MemberRuns, &ObservedSync{})
 			if err := m.MemberRuns[len(m.MemberRuns)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -3473,7 +3473,7 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.MemberRuns = append(m.MemberRuns, &Witness{})
+			m.MemberRuns = append(m.MemberRuns, &ObservedSync{})
 			if err := m.MemberRuns[len(m.MemberRuns)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -4127,7 +4127,7 @@ func (m *ShardState) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.MemberRuns = append(m.MemberRuns, &Witness{})
+			m.MemberRuns = append(m.MemberRuns, &ObservedSync{})
 			if err := m.MemberRuns[len(m.MemberRuns)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -5490,7 +5490,7 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.MemberRuns = append(m.MemberRuns, &Witness{})
+			m.MemberRuns = append(m.MemberRuns, &ObservedSync{})
 			if err := m.MemberRuns[len(m.MemberRuns)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}

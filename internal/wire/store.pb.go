@@ -359,8 +359,8 @@ func (x *ClockMessage) GetMinimumWall() int64 {
 
 // PeerRecord is the Raft log's metadata record.
 type PeerRecord struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Witnesses []*Witness             `protobuf:"bytes,1,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ObservedSyncs []*ObservedSync        `protobuf:"bytes,1,rep,name=observed_syncs,json=observedSyncs,proto3" json:"observed_syncs,omitempty"`
 	// At or above every ceiling that this node has granted, to itself too.
 	MaxGranted uint64 `protobuf:"fixed64,2,opt,name=max_granted,json=maxGranted,proto3" json:"max_granted,omitempty"`
 	// This node's runs, oldest first.
@@ -403,9 +403,9 @@ func (*PeerRecord) Descriptor() ([]byte, []int) {
 	return file_internal_wire_store_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *PeerRecord) GetWitnesses() []*Witness {
+func (x *PeerRecord) GetObservedSyncs() []*ObservedSync {
 	if x != nil {
-		return x.Witnesses
+		return x.ObservedSyncs
 	}
 	return nil
 }
@@ -767,10 +767,10 @@ const file_internal_wire_store_proto_rawDesc = "" +
 	"\x0fstable_duration\x18\x04 \x01(\x03R\x0estableDuration\x12*\n" +
 	"\x11min_mismatch_time\x18\x05 \x01(\x03R\x0fminMismatchTime\x12*\n" +
 	"\x11max_mismatch_time\x18\x06 \x01(\x03R\x0fmaxMismatchTime\x12(\n" +
-	"\x10mismatch_node_id\x18\a \x01(\x04R\x0emismatchNodeId\"\x90\x02\n" +
+	"\x10mismatch_node_id\x18\a \x01(\x04R\x0emismatchNodeId\"\x9e\x02\n" +
 	"\n" +
-	"PeerRecord\x12=\n" +
-	"\twitnesses\x18\x01 \x03(\v2\x1f.driftproof.internal.v1.WitnessR\twitnesses\x12\x1f\n" +
+	"PeerRecord\x12K\n" +
+	"\x0eobserved_syncs\x18\x01 \x03(\v2$.driftproof.internal.v1.ObservedSyncR\robservedSyncs\x12\x1f\n" +
 	"\vmax_granted\x18\x02 \x01(\x06R\n" +
 	"maxGranted\x12/\n" +
 	"\x04runs\x18\x03 \x03(\v2\x1b.driftproof.internal.v1.RunR\x04runs\x12@\n" +
@@ -816,7 +816,7 @@ var file_internal_wire_store_proto_goTypes = []any{
 	(*SnapshotPart)(nil),        // 4: driftproof.internal.v1.SnapshotPart
 	(*ClockMessage_Answer)(nil), // 5: driftproof.internal.v1.ClockMessage.Answer
 	(*Run)(nil),                 // 6: driftproof.internal.v1.Run
-	(*Witness)(nil),             // 7: driftproof.internal.v1.Witness
+	(*ObservedSync)(nil),        // 7: driftproof.internal.v1.ObservedSync
 	(*AllowList)(nil),           // 8: driftproof.internal.v1.AllowList
 	(*ShardState)(nil),          // 9: driftproof.internal.v1.ShardState
 	(*Fence)(nil),               // 10: driftproof.internal.v1.Fence
@@ -825,7 +825,7 @@ var file_internal_wire_store_proto_goTypes = []any{
 var file_internal_wire_store_proto_depIdxs = []int32{
 	6,  // 0: driftproof.internal.v1.Heartbeat.runs:type_name -> driftproof.internal.v1.Run
 	5,  // 1: driftproof.internal.v1.ClockMessage.answer:type_name -> driftproof.internal.v1.ClockMessage.Answer
-	7,  // 2: driftproof.internal.v1.PeerRecord.witnesses:type_name -> driftproof.internal.v1.Witness
+	7,  // 2: driftproof.internal.v1.PeerRecord.observed_syncs:type_name -> driftproof.internal.v1.ObservedSync
 	6,  // 3: driftproof.internal.v1.PeerRecord.runs:type_name -> driftproof.internal.v1.Run
 	8,  // 4: driftproof.internal.v1.PeerRecord.allow_list:type_name -> driftproof.internal.v1.AllowList
 	9,  // 5: driftproof.internal.v1.SnapshotHeader.state:type_name -> driftproof.internal.v1.ShardState

@@ -123,12 +123,12 @@ func (m *PeerRecord) CloneVT() *PeerRecord {
 	r.MaxGranted = m.MaxGranted
 	r.AllowList = m.AllowList.CloneVT()
 	r.TombstoneSum = m.TombstoneSum
-	if rhs := m.Witnesses; rhs != nil {
-		tmpContainer := make([]*Witness, len(rhs))
+	if rhs := m.ObservedSyncs; rhs != nil {
+		tmpContainer := make([]*ObservedSync, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
-		r.Witnesses = tmpContainer
+		r.ObservedSyncs = tmpContainer
 	}
 	if rhs := m.Runs; rhs != nil {
 		tmpContainer := make([]*Run, len(rhs))
@@ -652,9 +652,9 @@ func (m *PeerRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x11
 	}
-	if len(m.Witnesses) > 0 {
-		for iNdEx := len(m.Witnesses) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Witnesses[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+	if len(m.ObservedSyncs) > 0 {
+		for iNdEx := len(m.ObservedSyncs) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.ObservedSyncs[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
 			if err != nil {
 				return 0, err
 			}
@@ -993,8 +993,8 @@ func (m *PeerRecord) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if len(m.Witnesses) > 0 {
-		for _, e := range m.Witnesses {
+	if len(m.ObservedSyncs) > 0 {
+		for _, e := range m.ObservedSyncs {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -1987,7 +1987,7 @@ func (m *PeerRecord) UnmarshalVT(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Witnesses", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ObservedSyncs", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -2014,8 +2014,8 @@ func (m *PeerRecord) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Witnesses = append(m.Witnesses, &Witness{})
-			if err := m.Witnesses[len(m.Witnesses)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			m.ObservedSyncs = append(m.ObservedSyncs, &ObservedSync{})
+			if err := m.ObservedSyncs[len(m.ObservedSyncs)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -3458,7 +3458,7 @@ func (m *PeerRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Witnesses", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ObservedSyncs", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -3485,8 +3485,8 @@ func (m *PeerRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Witnesses = append(m.Witnesses, &Witness{})
-			if err := m.Witnesses[len(m.Witnesses)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			m.ObservedSyncs = append(m.ObservedSyncs, &ObservedSync{})
+			if err := m.ObservedSyncs[len(m.ObservedSyncs)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

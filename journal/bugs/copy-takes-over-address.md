@@ -24,17 +24,17 @@ Any refusal made a node quarantine itself, and a quarantined node looked for its
 The first script for the moved node waits for the original's quarantine, which no longer happens. The second test has its case.
 
 **Without the fix,** `TestCloneOfSevenSecuredNodesLeavesTheClusterUnchanged` failed 2 of 2 runs in which a node asked neither the old address nor the peers' witnesses. The clone of three passed those.
-Either check alone stops that clone. `TestCopyGetsTheAddressOnlyOnceItsOriginalIsSilent` fails without the first, and `TestNodeWithoutAWitnessAsksThePeersOfAMovedNode` without the second.
+Either check alone stops that clone. `TestCopyGetsTheAddressOnlyOnceItsOriginalIsSilent` fails without the first, and `TestNodeWithoutAnObservedSyncAsksThePeersOfAMovedNode` without the second.
 
 **Cost.** A move takes up to 1 s longer if the old address drops packets, as does a quarantine while a node is silent. An old disk at a new address must be emptied by hand.
 Announcements carry the runs and witnesses. A node of `457dfda` sends neither, and still accepts a copy's address.
 
 **Without a witness.** A node that had no witness of an ID, and could not reach its original, still accepted the copy's address. It now also checks the witnesses of up to eight of that ID's peers.
-See `TestNodeWithoutAWitnessAsksThePeersOfAMovedNode`.
+See `TestNodeWithoutAnObservedSyncAsksThePeersOfAMovedNode`.
 
 **Limit.** If it reaches none of them either, it accepts the address until the copy has exited and the original answers.
 
-**Later.** Reproduced: a node that was cut off from two peers took the addresses of their copies (`TestNodeThatReachesNoWitnessKeepsTheAddressOfACopy`).
+**Later.** Reproduced: a node that was cut off from two peers took the addresses of their copies (`TestNodeThatReachesNoObserverKeepsTheAddressOfACopy`).
 It now waits for one answer with a witness, from an address that it knows already. Asking the peers at the addresses that the moved node lists was rejected, because the nodes of a clone vouch for each other.
 That alone would strand a node without witnesses when all its peers move, which looks exactly like a clone beside a partition. The operator tells the two apart: a `--join` address that reaches the moved node
-counts as a witness, and that node then vouches for the rest (`TestOneSeedVouchesForMovedNodesThatWitnessEachOther`). A node that has never had a peer needs no witness. It holds no replica, or it is a sole voter, which [moves by a command](../decisions/unreplicated-clusters.md).
+counts as a witness, and that node then vouches for the rest (`TestOneSeedVouchesForMovedNodesThatObserveEachOther`). A node that has never had a peer needs no witness. It holds no replica, or it is a sole voter, which [moves by a command](../decisions/unreplicated-clusters.md).

@@ -16,7 +16,7 @@
 
 **Rejected.** The peer cannot drop its witness, because it may have committed writes with the original. A quarantine would heal the cluster unattended, but gives up an ID that other shards may need for a majority.
 
-**Tests.** `TestMovedNodeSurvivesAPeerThatWitnessedItsOriginal`, `TestOnlyOneOfTwoDivergedDirectoriesExits` and `TestNodesOfACloneDoNotConfirmEachOthersMoves`.
+**Tests.** `TestMovedNodeSurvivesAPeerThatObserveedItsOriginal`, `TestOnlyOneOfTwoDivergedDirectoriesExits` and `TestNodesOfACloneDoNotConfirmEachOthersMoves`.
 
 **Limit.** The two nodes still refuse each other, so the shards that they share stay under-replicated until the operator replaces the moved node. Its log says so.
 It still exits if it reaches no node that has accepted the move, and can be started again later.

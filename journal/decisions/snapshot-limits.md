@@ -41,7 +41,7 @@ The node that authenticates a tenant's token marks its control requests, so old 
 that an administrator had created through the name. Reads, page tokens and name resolution were already limited to its ID.
 
 Allowing deleted tenants removed the check that the tenant still exists at the commit. That check had also stopped a snapshot from holding a successor that was created
-between the two reads of its preparation. 1,500 seeds missed this, and one of `TestUnwitnessedCopySeeds` found it.
+between the two reads of its preparation. 1,500 seeds missed this, and one of `TestUnobservedCopySeeds` found it.
 
 ## Results of requests
 

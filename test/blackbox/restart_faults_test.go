@@ -23,7 +23,7 @@ var restartFaults = []fault{
 		i.startNodes(i.nodes...)
 	}},
 	{"chown_and_copy", (*injector).restartOnCurrentCopy},
-	{"rollback_without_witness", (*injector).rollBackWithoutWitness},
+	{"rollback_without_witness", (*injector).rollBackWithoutObserver},
 	{"declare_lost", (*injector).declareNodeLost},
 	{"rolling_restart", (*injector).restartNodesInTurn},
 }
@@ -79,11 +79,11 @@ func (i *injector) replaceDirectory(directory, replacement string) {
 	require.NoError(i.t, os.Rename(replacement, directory))
 }
 
-// rollBackWithoutWitness returns a node to a copy from the same run, while the only other node with its last writes is
+// rollBackWithoutObserver returns a node to a copy from the same run, while the only other node with its last writes is
 // down. The node and the lagging third replica are then a majority that lacks acknowledged writes.
-func (i *injector) rollBackWithoutWitness(n *node, hold func()) {
+func (i *injector) rollBackWithoutObserver(n *node, hold func()) {
 	peers, copyDirectory := i.listPeers(n), n.DataDirectory+".copy"
-	lagging, witnesses := peers[:1], peers[1:]
+	lagging, observers := peers[:1], peers[1:]
 	i.isolateNodes(lagging, func() {
 		i.pauseNode(n, func() {
 			// A file operation that began before SIGSTOP can still remove a file that cp has listed.
@@ -94,16 +94,16 @@ func (i *injector) rollBackWithoutWitness(n *node, hold func()) {
 		})
 		time.Sleep(time.Second)
 		hold()
-		i.stopNodes(syscall.SIGKILL, append([]*node{n}, witnesses...)...)
+		i.stopNodes(syscall.SIGKILL, append([]*node{n}, observers...)...)
 	})
 	i.replaceDirectory(n.DataDirectory, copyDirectory)
 	if i.random.IntN(2) == 0 {
 		i.clearBootMemory(n)
 	}
-	i.startNodes(append([]*node{n}, witnesses[1:]...)...)
+	i.startNodes(append([]*node{n}, observers[1:]...)...)
 	time.Sleep(2 * time.Second)
 	hold()
-	i.startNodes(witnesses[0])
+	i.startNodes(observers[0])
 	i.waitForRecovery()
 }
 

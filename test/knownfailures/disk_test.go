@@ -29,7 +29,7 @@ func TestRow15NodeWithLostDiskNeverHidesAcknowledgedWrite(t *testing.T) {
 			require.NoError(t, damaged.CopyData(oldCopy))
 			harness.RestartNodes(t, cluster, damaged)
 
-			// The node that falls behind still witnesses the damaged node's progress.
+			// The node that falls behind still observes the damaged node's progress.
 			maps.Copy(expected, owner.PutKeys(t, damaged, "witnessed-", 20, 64))
 			harness.MoveLeader(t, cluster, owner, damaged)
 			harness.MoveLeader(t, cluster, owner, behind)

@@ -61,6 +61,6 @@ var promiseSafeguards = []safeguard{
 	},
 	{
 		name: "old-disk-detection", guard: inSimulation("TestRolledBackDiskDoesNotHideAnAcknowledgedWrite"), expected: wrongRead,
-		edits: []edit{replace("return run.BootId == witness.BootId", "return true"), skipRecovery},
+		edits: []edit{replace("return run.BootId == observed.BootId", "return true"), skipRecovery},
 	},
 }

@@ -4,19 +4,19 @@ package main
 var proofSafeguards = []safeguard{
 	{
 		name: "R1-log-sequence", guard: inSimulation("TestRollbackOfOneDirectoryLosesNoWrite/log"), expected: wrongRead,
-		edits: []edit{replace("uint64(s.startSequence) >= witness.Sequence && ", "")},
+		edits: []edit{replace("uint64(s.startSequence) >= observed.Sequence && ", "")},
 	},
 	{
-		name: "R1-every-sync", guard: inSimulation("TestRolledBackDiskWaitsForItsWitness/volume_snapshot_in_the_same_boot"), expected: wrongRead,
-		edits: []edit{replace("return s.config.BootMemory.SaveWitness(witness)", "return nil")},
+		name: "R1-every-sync", guard: inSimulation("TestRolledBackDiskWaitsForItsObserver/volume_snapshot_in_the_same_boot"), expected: wrongRead,
+		edits: []edit{replace("return s.config.BootMemory.SaveObservedSync(observed)", "return nil")},
 	},
 	{
 		name: "R1-last-run", guard: inSimulation("TestDiskThatWasRolledBackOnAnotherMachineIsUnconfirmed"), expected: wrongRead,
-		edits: []edit{replace("{witness.BootId, record.BootId}", "{uint64(runs.GetBoot())}")},
+		edits: []edit{replace("{observed.BootId, record.BootId}", "{uint64(runs.GetBoot())}")},
 	},
 	{
 		name: "R1-interrupted-start", guard: test{"internal/replica/store", "TestConfirmationsSurviveACrashAfterTheFirstSyncOfARun"}, expected: `voided the proof`,
-		edits: []edit{replace("{witness.BootId, record.BootId}", "{witness.BootId}")},
+		edits: []edit{replace("{observed.BootId, record.BootId}", "{observed.BootId}")},
 	},
 	{
 		name: "R1-destroyed-replica", guard: inSimulation("TestOlderEngineDoesNotReviveADestroyedReplica"), expected: `both led shard|exact-reads violated`,
@@ -84,7 +84,7 @@ var proofSafeguards = []safeguard{
 	},
 	{
 		name: "R4-disk-includes-sync", guard: test{"internal/replica/store", "TestDiskWithoutTheCheckpointsSyncStopsTheStore"}, expected: `the store accepted the checkpoint`,
-		edits: []edit{replace("!runs.Includes(witness)", "false")},
+		edits: []edit{replace("!runs.Includes(observed)", "false")},
 	},
 	{
 		name: "R4-delayed-update", guard: test{"internal/cluster/catalog", "TestCheckpointIsReplacedOnlyByALaterSyncOfTheSameDisk"}, expected: `a delayed request replaced`,

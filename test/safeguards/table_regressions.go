@@ -38,7 +38,7 @@ var regressionSafeguards = []safeguard{
 	},
 	{
 		name: "fix-rollback-run-history", guard: inSimulation("TestRollbackIsDetectedAfterAnIsolatedRun"), expected: `the cluster settles: .* under an intact ID`,
-		edits: []edit{replace("return run.BootId == witness.BootId", "return run != h[len(h)-1] || run.BootId == witness.BootId")},
+		edits: []edit{replace("return run.BootId == observed.BootId", "return run != h[len(h)-1] || run.BootId == observed.BootId")},
 	},
 	{
 		name: "fix-unsynced-term", guard: inScript("unsynced_term"), expected: `n1 leads term`,

@@ -118,8 +118,8 @@ var restartSafeguards = []safeguard{
 		edits: []edit{replace(" || shard.ID() == keyspace.CatalogShard", "")},
 	},
 	{
-		name: "R5-durable-witness", guard: inScript("witnessed_run"), expected: earlyActivation,
-		edits: []edit{replace("!host.Conditions().Peers.GetPeer(from).IsWitnessDurable", "false")},
+		name: "R5-durable-observed-sync", guard: inScript("observed_run"), expected: earlyActivation,
+		edits: []edit{replace("!host.Conditions().Peers.GetPeer(from).IsObservedSyncDurable", "false")},
 	},
 	{
 		name: "R5-recorded-run", guard: inScript("recorded_run"), expected: lostEntry,

@@ -16,11 +16,11 @@ func TestCheckpointIsReplacedOnlyByALaterSyncOfTheSameDisk(t *testing.T) {
 		updateCheckpoint := func(node uint64, runs lease.RunHistory, sequence uint64) uint64 {
 			request := &wire.CheckpointRequest{NodeId: node, Runs: runs, ExpectedSequence: readSequence}
 			if sequence != 0 {
-				request.Checkpoint = &wire.Checkpoint{Witness: &wire.Witness{NodeId: node, BootId: uint64(runs.GetBoot()), Sequence: sequence}}
+				request.Checkpoint = &wire.Checkpoint{ObservedSync: &wire.ObservedSync{NodeId: node, BootId: uint64(runs.GetBoot()), Sequence: sequence}}
 			}
 			stored, err := f.catalog.UpdateCheckpoint(f.ctx, request)
 			require.NoError(f, err)
-			readSequence = stored.Witness.GetSequence()
+			readSequence = stored.ObservedSync.GetSequence()
 			return readSequence
 		}
 		runs := lease.RunHistory{}.Append(100, 0)

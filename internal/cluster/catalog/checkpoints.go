@@ -16,8 +16,8 @@ func (c *Catalog) UpdateCheckpoint(ctx context.Context, request *wire.Checkpoint
 	_, err := c.submit(ctx, 0, func(t *transaction) error {
 		stored, _ = getRecord[wire.Checkpoint](t, key)
 		// safeguard: R4-delayed-update, R4-rolled-back-update
-		if witness := stored.GetWitness(); witness.GetSequence() == request.ExpectedSequence &&
-			request.Checkpoint.GetWitness().GetSequence() > request.ExpectedSequence && lease.RunHistory(request.Runs).Includes(witness) {
+		if observed := stored.GetObservedSync(); observed.GetSequence() == request.ExpectedSequence &&
+			request.Checkpoint.GetObservedSync().GetSequence() > request.ExpectedSequence && lease.RunHistory(request.Runs).Includes(observed) {
 			stored = request.Checkpoint
 			t.put(key, stored)
 		}

@@ -75,7 +75,7 @@ type Config struct {
 	Exchanger Exchanger
 	Runtime   task.Runtime
 	Logger    *slog.Logger
-	// MakePeerRecord returns the node's runs and witnesses, or nil while its store is not open.
+	// MakePeerRecord returns the node's runs and observed syncs, or nil while its store is not open.
 	MakePeerRecord func() *wire.PeerRecord
 }
 

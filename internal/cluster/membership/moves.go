@@ -16,17 +16,17 @@ import (
 // A copy of a data directory has the ID, the disk token and a higher start count than its original, so a record cannot show
 // whether a node has moved or has been copied (S10). A node therefore takes no other address for a known ID from any record.
 // It asks both addresses itself, and changes its address book only if the process at the new one has the ID, with a history
-// that includes this node's witness, and no such process remains at the old one. A node without a witness needs that of one
+// that includes this node's observed sync, and no such process remains at the old one. A node without an observed sync needs that of one
 // of the ID's peers, at an address that it knows already, because the nodes of a clone would vouch for each other.
-// Until then it refuses the new address's frames, reports and lost IDs, so a copy never becomes a witnessed run beside its original.
+// Until then it refuses the new address's frames, reports and lost IDs, so a copy never becomes a observed run beside its original.
 
 const (
-	// storePollInterval separates the checks whether the store is open, while a move waits for its witnesses.
+	// storePollInterval separates the checks whether the store is open, while a move waits for its observed syncs.
 	storePollInterval = 20 * time.Millisecond
 	// moveRetryInterval separates two verifications of a move that has failed one.
 	moveRetryInterval = time.Second
-	// maxWitnessPeers bounds the nodes whose witnesses one verification asks for.
-	maxWitnessPeers = 8
+	// maxObserverCount bounds the nodes whose observed syncs one verification asks for.
+	maxObserverCount = 8
 )
 
 // move is a claim that the node with id is at address.
@@ -72,11 +72,11 @@ func (m *Manager) verifyMoves(ctx context.Context) error {
 				return err
 			}
 		}
-		hasWitnesses := m.config.Storage.Identity().NodeId == 0 || m.config.MakePeerRecord() != nil
+		hasObservedSyncs := m.config.Storage.Identity().NodeId == 0 || m.config.MakePeerRecord() != nil
 		maps.DeleteFunc(failedAt, func(_ move, at time.Time) bool { return runtime.Now().Sub(at) >= moveRetryInterval })
 		var moves []move
 		m.mutex.Lock()
-		if timeout = time.Hour; hasWitnesses {
+		if timeout = time.Hour; hasObservedSyncs {
 			// A move that has just failed stays pending, because its node may not announce itself again.
 			isDue := func(claimed move) bool { return failedAt[claimed].IsZero() }
 			moves = slices.DeleteFunc(slices.Clone(m.pendingMoves), func(claimed move) bool { return !isDue(claimed) })
@@ -111,7 +111,7 @@ func (m *Manager) verifyMove(ctx context.Context, claimed move) error {
 	if len(moved.PeerRecord.GetRuns()) == 0 {
 		return nil // It announces itself again once its store is open.
 	}
-	asked := append([]move{{claimed.id, oldAddress}}, m.listWitnessPeers(moved)...)
+	asked := append([]move{{claimed.id, oldAddress}}, m.listObservers(moved)...)
 	answers := make([]*wire.Announcement, len(asked))
 	task.RunParallel(m.config.Runtime, len(asked), len(asked), func(index int) { answers[index] = m.findRun(ctx, asked[index]) })
 	if answers[0] != nil {
@@ -124,8 +124,10 @@ func (m *Manager) verifyMove(ctx context.Context, claimed move) error {
 			return fmt.Errorf("node %d has witnessed a sync of node %d that the run at %s lacks", peer.Sender.Id, claimed.id, claimed.address)
 		}
 	}
-	hasWitness := func(peer *wire.Announcement) bool { return peer.GetPeerRecord().FindWitness(moved.Sender.Id) != nil }
-	if len(asked) > 1 && !slices.ContainsFunc(answers, hasWitness) && !m.isNamedBySeed(ctx, claimed) {
+	hasObservedSync := func(peer *wire.Announcement) bool {
+		return peer.GetPeerRecord().FindObservedSync(moved.Sender.Id) != nil
+	}
+	if len(asked) > 1 && !slices.ContainsFunc(answers, hasObservedSync) && !m.isNamedBySeed(ctx, claimed) {
 		m.warn("keeping a node's address until one of its peers answers: if all of them have moved, name a new address in --join",
 			"peer", claimed.id, "address", oldAddress, "claimed_address", claimed.address)
 		m.queueMove(claimed)
@@ -144,13 +146,13 @@ func (m *Manager) isNamedBySeed(ctx context.Context, claimed move) bool {
 	})
 }
 
-// listWitnessPeers returns other nodes that have exchanged frames with the sender of moved, or nothing if this node has a witness of it.
-func (m *Manager) listWitnessPeers(moved *wire.Announcement) (peers []move) {
-	if m.config.MakePeerRecord().FindWitness(moved.Sender.Id) != nil {
+// listObservers returns other nodes that have exchanged frames with the sender of moved, or nothing if this node has an observed sync of it.
+func (m *Manager) listObservers(moved *wire.Announcement) (peers []move) {
+	if m.config.MakePeerRecord().FindObservedSync(moved.Sender.Id) != nil {
 		return nil
 	}
 	for _, node := range m.listActivePeers() {
-		if len(peers) < maxWitnessPeers && node.Id != moved.Sender.Id && moved.PeerRecord.FindWitness(node.Id) != nil {
+		if len(peers) < maxObserverCount && node.Id != moved.Sender.Id && moved.PeerRecord.FindObservedSync(node.Id) != nil {
 			peers = append(peers, move{keyspace.NodeID(node.Id), node.Address})
 		}
 	}
@@ -168,16 +170,16 @@ func (m *Manager) findRun(ctx context.Context, expected move) *wire.Announcement
 	return response
 }
 
-// isOutdated reports whether the history in record, which is of the node with nodeID, lacks the sync that witnessRecord has seen (S4).
-func isOutdated(nodeID uint64, record, witnessRecord *wire.PeerRecord) bool {
-	return !lease.RunHistory(record.GetRuns()).Includes(witnessRecord.FindWitness(nodeID))
+// isOutdated reports whether the history in record, which is of the node with nodeID, lacks the sync that observerRecord has seen (S4).
+func isOutdated(nodeID uint64, record, observerRecord *wire.PeerRecord) bool {
+	return !lease.RunHistory(record.GetRuns()).Includes(observerRecord.FindObservedSync(nodeID))
 }
 
 // admitAnnouncement reports whether the sender is the run that this node knows under its ID, and knows this one likewise.
 func (m *Manager) admitAnnouncement(announcement *wire.Announcement) bool {
 	sender, self, ownRecord := announcement.Sender, m.config.Storage.Identity().NodeId, m.config.MakePeerRecord()
 	if isOutdated(sender.Id, announcement.PeerRecord, ownRecord) {
-		// Its witnesses may be of other copies, so they are no evidence against this run.
+		// Its observed syncs may be of other copies, so they are no evidence against this run.
 		m.warn("refusing a node whose data directory is an outdated copy", "peer", sender.Id, "address", sender.Address)
 		return false
 	}
@@ -185,7 +187,7 @@ func (m *Manager) admitAnnouncement(announcement *wire.Announcement) bool {
 		return false
 	}
 	listed := m.findOtherAddress(announcement, self)
-	// A node that has joined a clone has an unknown ID here, and has witnessed the clone's runs.
+	// A node that has joined a clone has an unknown ID here, and has observed the clone's runs.
 	if _, isKnown := m.config.Router.FindAddress(keyspace.NodeID(sender.Id)); isKnown && listed != "" && isOutdated(self, ownRecord, announcement.PeerRecord) {
 		m.pendingRefusal.CompareAndSwap(nil, announcement)
 		m.moveQueued.notify()

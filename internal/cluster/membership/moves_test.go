@@ -20,7 +20,7 @@ func (n *testNode) requireAddress(t *testing.T, id uint64, expected string) {
 	t.Fatalf("the node at %s does not know node %d", n.address, id)
 }
 
-// The test's nodes have no witnesses, like nodes that share no shard.
+// The test's nodes have no observed syncs, like nodes that share no shard.
 func TestCopyGetsTheAddressOnlyOnceItsOriginalIsSilent(t *testing.T) {
 	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
 		nodes := network.startCluster("a", "b", "c")
@@ -65,21 +65,21 @@ func TestMoveIsVerifiedAgainIfItWasClaimedRightAfterAFailure(t *testing.T) {
 	})
 }
 
-// startWitnessedCopies starts a copy of each of two nodes that have witnessed each other, at its address with the prefix "new-".
-func (n *testNetwork) startWitnessedCopies(first, second *testNode) {
+// startObservedCopies starts a copy of each of two nodes that have observed each other, at its address with the prefix "new-".
+func (n *testNetwork) startObservedCopies(first, second *testNode) {
 	for _, pair := range [][2]*testNode{{first, second}, {second, first}} {
-		record := &wire.PeerRecord{Runs: []*wire.Run{{BootId: 1}}, Witnesses: []*wire.Witness{{NodeId: pair[1].getIdentity().NodeId, BootId: 1, Sequence: 1}}}
+		record := &wire.PeerRecord{Runs: []*wire.Run{{BootId: 1}}, ObservedSyncs: []*wire.ObservedSync{{NodeId: pair[1].getIdentity().NodeId, BootId: 1, Sequence: 1}}}
 		pair[0].peerRecord.Store(record)
 		n.start(pair[0].disk.CrashClone(noUnsyncedData), "new-"+pair[0].address, "a").peerRecord.Store(record)
 	}
 }
 
-func TestNodeThatReachesNoWitnessKeepsTheAddressOfACopy(t *testing.T) {
+func TestNodeThatReachesNoObserverKeepsTheAddressOfACopy(t *testing.T) {
 	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
 		nodes := network.startCluster("a", "b", "c")
 		network.cutLink("a", "b")
 		network.cutLink("a", "c")
-		network.startWitnessedCopies(nodes[1], nodes[2])
+		network.startObservedCopies(nodes[1], nodes[2])
 		waitUntilIdle()
 		nodes[0].requireAddress(t, 2, "b")
 		nodes[0].requireAddress(t, 3, "c")
@@ -87,13 +87,13 @@ func TestNodeThatReachesNoWitnessKeepsTheAddressOfACopy(t *testing.T) {
 	})
 }
 
-func TestOneSeedVouchesForMovedNodesThatWitnessEachOther(t *testing.T) {
+func TestOneSeedVouchesForMovedNodesThatObserveEachOther(t *testing.T) {
 	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
 		nodes := network.startCluster("a", "b", "c")
 		for _, node := range nodes {
 			node.stop()
 		}
-		network.startWitnessedCopies(nodes[1], nodes[2])
+		network.startObservedCopies(nodes[1], nodes[2])
 		observer := network.start(nodes[0].crash(), "a", "new-c")
 		waitUntilIdle()
 		observer.requireAddress(t, 2, "new-b")

@@ -126,7 +126,7 @@ func (n *testNode) Control(ctx context.Context, request *wire.ControlRequest) (*
 	return &wire.ControlResponse{NodeId: network.joinedIDs[token], Directory: n.Directory()}, nil
 }
 
-// makePeerRecord stands for an open store that, by default, has witnessed nothing.
+// makePeerRecord stands for an open store that, by default, has observed nothing.
 func (n *testNode) makePeerRecord() *wire.PeerRecord {
 	return cmp.Or(n.peerRecord.Load(), &wire.PeerRecord{Runs: []*wire.Run{{BootId: 1}}})
 }

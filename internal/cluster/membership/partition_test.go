@@ -76,18 +76,18 @@ func TestFailedInitDoesNotBlockOneOnAnotherNode(t *testing.T) {
 	})
 }
 
-func TestNodeWithoutAWitnessAsksThePeersOfAMovedNode(t *testing.T) {
+func TestNodeWithoutAnObservedSyncAsksThePeersOfAMovedNode(t *testing.T) {
 	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
 		nodes := network.startCluster("a", "b", "c")
-		observer, witness, original := nodes[0], nodes[1], nodes[2]
+		observer, observed, original := nodes[0], nodes[1], nodes[2]
 		id := original.getIdentity().NodeId
 		makeRecord := func(startSequence uint64) *wire.PeerRecord {
 			return &wire.PeerRecord{
-				Runs:      []*wire.Run{{BootId: 1}, {BootId: 2, StartSequence: startSequence}},
-				Witnesses: []*wire.Witness{{NodeId: witness.getIdentity().NodeId, BootId: 1, Sequence: 1}},
+				Runs:          []*wire.Run{{BootId: 1}, {BootId: 2, StartSequence: startSequence}},
+				ObservedSyncs: []*wire.ObservedSync{{NodeId: observed.getIdentity().NodeId, BootId: 1, Sequence: 1}},
 			}
 		}
-		witness.peerRecord.Store(&wire.PeerRecord{Runs: []*wire.Run{{BootId: 1}}, Witnesses: []*wire.Witness{{NodeId: id, BootId: 1, Sequence: 20}}})
+		observed.peerRecord.Store(&wire.PeerRecord{Runs: []*wire.Run{{BootId: 1}}, ObservedSyncs: []*wire.ObservedSync{{NodeId: id, BootId: 1, Sequence: 20}}})
 		network.cutLink("a", "c")
 		copied := network.start(original.disk.CrashClone(noUnsyncedData), "copy", "a")
 		network.cutLink("b", "copy")
@@ -96,7 +96,7 @@ func TestNodeWithoutAWitnessAsksThePeersOfAMovedNode(t *testing.T) {
 		waitUntilIdle()
 		observer.requireAddress(t, id, "c")
 
-		// A disk that includes the witnessed sync has moved.
+		// A disk that includes the observed sync has moved.
 		original.stop()
 		copied.peerRecord.Store(makeRecord(20))
 		require.Error(t, observer.CheckAddress(3, "copy"))

@@ -1,7 +1,7 @@
 package membership
 
 // A peer that has missed a node's move admits the original directory at the former address, and from then on refuses
-// the moved one. The two directories have diverged, and each has a witness against the other. The one that has not
+// the moved one. The two directories have diverged, and each has observed a sync that the other lacks. The one that has not
 // been at the other's address exits (S10). The moved one continues with the peers that have accepted its move.
 
 import (
@@ -53,7 +53,7 @@ func (m *Manager) isMoveAccepted(ctx context.Context, refusal *wire.Announcement
 	peers := slices.DeleteFunc(m.listActivePeers(), func(node *wire.Node) bool {
 		return node.Id == refusal.Sender.Id || !isListedIn(refusal, node)
 	})
-	for batch := range slices.Chunk(peers, maxWitnessPeers) {
+	for batch := range slices.Chunk(peers, maxObserverCount) {
 		answers := make([]*wire.Announcement, len(batch))
 		task.RunParallel(m.config.Runtime, len(batch), len(batch), func(index int) {
 			answers[index] = m.findRun(ctx, move{keyspace.NodeID(batch[index].Id), batch[index].Address})

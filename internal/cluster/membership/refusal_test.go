@@ -10,7 +10,7 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-func TestMovedNodeSurvivesAPeerThatWitnessedItsOriginal(t *testing.T) {
+func TestMovedNodeSurvivesAPeerThatObserveedItsOriginal(t *testing.T) {
 	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
 		var hasExitedAsCopy atomic.Bool
 		network.onExit = func(err error) { hasExitedAsCopy.Store(strings.Contains(err.Error(), "which the cluster knows at c")) }
@@ -21,7 +21,7 @@ func TestMovedNodeSurvivesAPeerThatWitnessedItsOriginal(t *testing.T) {
 		nodes[0].requireAddress(t, id, "moved")
 
 		// Boot ID 2 is the run of the original directory.
-		record := &wire.PeerRecord{Runs: []*wire.Run{{BootId: 1}}, Witnesses: []*wire.Witness{{NodeId: id, BootId: 2, Sequence: 1}}}
+		record := &wire.PeerRecord{Runs: []*wire.Run{{BootId: 1}}, ObservedSyncs: []*wire.ObservedSync{{NodeId: id, BootId: 2, Sequence: 1}}}
 		network.start(absentDisk, "b", "a").peerRecord.Store(record)
 		moved.RequestRefresh()
 		waitUntilIdle()
@@ -34,9 +34,9 @@ func makeRunRecord(bootID uint64) *wire.PeerRecord {
 	return &wire.PeerRecord{Runs: []*wire.Run{{BootId: 1}, {BootId: bootID, StartSequence: 10}}}
 }
 
-// makeWitnessRecord returns the record of a node that has witnessed the run of makeRunRecord(bootID) on the node with nodeID.
-func makeWitnessRecord(nodeID, bootID uint64) *wire.PeerRecord {
-	return &wire.PeerRecord{Runs: []*wire.Run{{BootId: 1}}, Witnesses: []*wire.Witness{{NodeId: nodeID, BootId: bootID, Sequence: 11}}}
+// makeObserverRecord returns the record of a node that has observed the run of makeRunRecord(bootID) on the node with nodeID.
+func makeObserverRecord(nodeID, bootID uint64) *wire.PeerRecord {
+	return &wire.PeerRecord{Runs: []*wire.Run{{BootId: 1}}, ObservedSyncs: []*wire.ObservedSync{{NodeId: nodeID, BootId: bootID, Sequence: 11}}}
 }
 
 func TestOnlyOneOfTwoDivergedDirectoriesExits(t *testing.T) {
@@ -56,12 +56,12 @@ func TestOnlyOneOfTwoDivergedDirectoriesExits(t *testing.T) {
 				id, absentDisk, originalDisk := nodes[2].getIdentity().NodeId, nodes[1].crash(), nodes[2].crash()
 				moved := network.start(originalDisk.CrashClone(noUnsyncedData), "moved", "a", "b")
 				waitUntilIdle()
-				nodes[0].peerRecord.Store(makeWitnessRecord(id, movedBootID))
+				nodes[0].peerRecord.Store(makeObserverRecord(id, movedBootID))
 				moved.stop()
 				if test.isOriginalCutOff {
 					network.cutLink("a", "c")
 				}
-				network.start(absentDisk, "b", "a").peerRecord.Store(makeWitnessRecord(id, originalBootID))
+				network.start(absentDisk, "b", "a").peerRecord.Store(makeObserverRecord(id, originalBootID))
 				original := network.start(originalDisk, "c", "a", "b")
 				original.peerRecord.Store(makeRunRecord(originalBootID))
 				if !test.isOriginalCutOff {
@@ -92,7 +92,7 @@ func TestNodesOfACloneDoNotConfirmEachOthersMoves(t *testing.T) {
 		waitUntilIdle()
 		first.requireAddress(t, id, "second-clone")
 
-		network.start(absentDisk, "b", "a").peerRecord.Store(makeWitnessRecord(id, 2))
+		network.start(absentDisk, "b", "a").peerRecord.Store(makeObserverRecord(id, 2))
 		second.RequestRefresh()
 		require.ErrorContains(t, <-exitErrors, "which the cluster knows at c")
 	})

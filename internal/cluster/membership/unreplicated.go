@@ -61,7 +61,7 @@ func (m *Manager) listCountedNodes() []*wire.Node {
 }
 
 // ConfirmUnreplicated returns once IsUnreplicated is true or a third node is known. runs is the history of this node's disk.
-// It returns an error if the other node has witnessed a sync that runs lacks, as from a move of replicas between the two.
+// It returns an error if the other node has observed a sync that runs lacks, as from a move of replicas between the two.
 func (m *Manager) ConfirmUnreplicated(ctx context.Context, runs []*wire.Run) error {
 	for interval := minPollInterval; !m.IsUnreplicated() && !m.isReplicated(); interval = min(2*interval, maxPollInterval) {
 		addresses := collectAddresses(m.listCountedNodes())
@@ -96,7 +96,7 @@ func (m *Manager) evaluateSizeAnswers(answers []answer, ownRecord *wire.PeerReco
 		if answer.err == nil && (peer.ClusterId != identity.ClusterId || peer.Sender.Address == m.config.Address) {
 			continue
 		}
-		// The nodes of an answer that is not admitted are not learned, and a member has no witnesses until its store is open.
+		// The nodes of an answer that is not admitted are not learned, and a member has no observed syncs until its store is open.
 		if answer.err != nil || !m.mergeAnnouncement(identity.ClusterId, peer) || (peer.Sender.Id != 0 && peer.PeerRecord == nil) {
 			awaited = append(awaited, answer.address)
 			continue
@@ -108,7 +108,7 @@ func (m *Manager) evaluateSizeAnswers(answers []answer, ownRecord *wire.PeerReco
 		if isOutdated(identity.NodeId, ownRecord, peer.PeerRecord) {
 			err = fmt.Errorf("the data directory is an older copy: it lacks log sequence number %d, which node %d at %s has witnessed; "+
 				"restore the newest directory, or empty this one if the other node holds all shards",
-				peer.PeerRecord.FindWitness(identity.NodeId).Sequence, peer.Sender.Id, peer.Sender.Address)
+				peer.PeerRecord.FindObservedSync(identity.NodeId).Sequence, peer.Sender.Id, peer.Sender.Address)
 		}
 	}
 	if hasMemberAnswer {

@@ -66,7 +66,7 @@ func TestDirectoryFromBeforeTheThirdNodeIsNotUnreplicated(t *testing.T) {
 		nodes := network.startCluster("a", "b")
 		olderDisk, third := nodes[0].disk.CrashClone(noUnsyncedData), network.startEmpty("c", "a")
 		waitUntilIdle()
-		nodes[1].peerRecord.Store(makeWitnessRecord(1, 2))
+		nodes[1].peerRecord.Store(makeObserverRecord(1, 2))
 		third.stop()
 		nodes[0].stop()
 
@@ -82,7 +82,7 @@ func TestDirectoryFromBeforeAMoveOfReplicasIsRefused(t *testing.T) {
 			nodes := network.startCluster("a", "b")
 			node, peer := nodes[index], nodes[1-index]
 			older := network.start(node.crash(), node.address, peer.address)
-			peer.peerRecord.Store(&wire.PeerRecord{Runs: []*wire.Run{{BootId: 1}}, Witnesses: []*wire.Witness{{NodeId: node.getIdentity().NodeId, BootId: 1, Sequence: 11}}})
+			peer.peerRecord.Store(&wire.PeerRecord{Runs: []*wire.Run{{BootId: 1}}, ObservedSyncs: []*wire.ObservedSync{{NodeId: node.getIdentity().NodeId, BootId: 1, Sequence: 11}}})
 			require.ErrorContains(t, older.confirmSize(), "lacks log sequence number 11")
 			require.False(t, older.IsUnreplicated())
 		})

@@ -21,7 +21,7 @@ func (n *testNode) getAnnouncedRecord() *wire.PeerRecord {
 
 // A sole voter exchanges no frames, so the refusal can arrive as late as the growth to three nodes.
 func TestRefusedSoleVoterExitsAndKeepsItsData(t *testing.T) {
-	const rolledBackFrameKind, peerBootID, peerSequence, witnessedSequence = 3, 1, 1, 1000
+	const rolledBackFrameKind, peerBootID, peerSequence, observedSequence = 3, 1, 1, 1000
 	for _, nodeCount := range []uint64{2, 3} {
 		t.Run(fmt.Sprint(nodeCount, " nodes"), func(t *testing.T) {
 			disk := vfs.NewMem()
@@ -32,7 +32,7 @@ func TestRefusedSoleVoterExitsAndKeepsItsData(t *testing.T) {
 			}
 			bootID := uint64(lease.RunHistory(n.getAnnouncedRecord().Runs).GetBoot())
 			var frame []byte
-			for _, number := range []uint64{rolledBackFrameKind, peerBootID, peerSequence, bootID, witnessedSequence} {
+			for _, number := range []uint64{rolledBackFrameKind, peerBootID, peerSequence, bootID, observedSequence} {
 				frame = binary.AppendUvarint(frame, number)
 			}
 			(*n.peerHandler.Load()).HandleFrame(2, frame)

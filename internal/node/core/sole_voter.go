@@ -49,15 +49,15 @@ func (c *incarnation) checkBootMemory(ctx context.Context) error {
 	if err := record.UnmarshalVT(c.log.Metadata()); err != nil {
 		return fmt.Errorf("decode the Raft log's metadata: %w", err)
 	}
-	// No witness has boot ID 0, so runs includes none above the synced sequence number.
+	// No observed sync has boot ID 0, so runs includes none above the synced sequence number.
 	runs := lease.RunHistory(record.Runs).Append(0, uint64(c.log.SyncedSequence()))
-	witness, bootRecord, err := c.bootMemory.Load()
-	if err != nil || len(bootRecord.GetConfirmedSpans()) == 0 || runs.Includes(witness) {
+	observed, bootRecord, err := c.bootMemory.Load()
+	if err != nil || len(bootRecord.GetConfirmedSpans()) == 0 || runs.Includes(observed) {
 		return err
 	}
 	refusal := fmt.Errorf("data directory %s lacks log sequence number %d, which this node has synced on this machine, and holds the only voter of a shard: "+
 		"restore the newest directory; to accept the loss of the other copy's writes, delete %s",
-		c.node.config.DataDirectory, witness.Sequence, c.bootMemory.GetPath())
+		c.node.config.DataDirectory, observed.Sequence, c.bootMemory.GetPath())
 	// The disk may be from before the cluster grew. The later voters then refuse it, and the node rejoins (S4).
 	c.logger.Warn("checking whether the cluster has grown since this data directory was current", "cause", refusal)
 	if err := c.node.membership.ConfirmUnreplicated(ctx, runs); err != nil || !c.node.membership.IsUnreplicated() {

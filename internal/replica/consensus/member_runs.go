@@ -9,7 +9,7 @@ import (
 )
 
 // A machine's boot memory cannot show that a copy of its data directory has run on another machine (R5).
-// The members that answered the copy's recovery have witnessed that run, and refuse the original. A voter that is
+// The members that answered the copy's recovery have observed that run, and refuse the original. A voter that is
 // promoted later may never hear from the copy, so the promotion records each member's run as the leader knows it.
 
 // lacksRecordedRun reports whether state records a run of node that history does not include.
@@ -24,7 +24,7 @@ func lacksRecordedRun(state *wire.ShardState, node keyspace.NodeID, history leas
 }
 
 // ListMemberRuns returns the runs that an entry which promotes a learner must record.
-func (l *Leader) ListMemberRuns() (runs []*wire.Witness) {
+func (l *Leader) ListMemberRuns() (runs []*wire.ObservedSync) {
 	m, peers := l.member, l.member.host.Conditions().Peers
 	for _, member := range m.state.Shard.Replicas {
 		history := peers.GetPeer(member.Node()).Runs
@@ -32,16 +32,16 @@ func (l *Leader) ListMemberRuns() (runs []*wire.Witness) {
 			history = peers.Runs
 		}
 		if len(history) > 0 && !lacksRecordedRun(m.state, member.Node(), history) {
-			runs = append(runs, history.MakeStartWitness(member.Node()))
+			runs = append(runs, history.MakeFirstSync(member.Node()))
 		}
 	}
 	return runs
 }
 
 // MergeMemberRuns returns the latest run of each member of descriptor, in a new slice.
-func MergeMemberRuns(descriptor *wire.Descriptor, first, second []*wire.Witness) (merged []*wire.Witness) {
+func MergeMemberRuns(descriptor *wire.Descriptor, first, second []*wire.ObservedSync) (merged []*wire.ObservedSync) {
 	for _, member := range descriptor.Replicas {
-		var latest *wire.Witness
+		var latest *wire.ObservedSync
 		for _, run := range slices.Concat(first, second) {
 			if run.NodeId == member.NodeId && run.Sequence > latest.GetSequence() {
 				latest = run

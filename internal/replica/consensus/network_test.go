@@ -135,11 +135,11 @@ func (n *testNode) sendHeartbeat(to *testNode) {
 		return
 	}
 	runs, heartbeat := n.table.GetView().Runs, n.table.MakeHeartbeat(to.id, n.readClock())
-	origin := lease.Origin{Boot: runs.GetBoot(), Sequence: runs.MakeStartWitness(n.id).Sequence, Runs: heartbeat.Runs}
+	origin := lease.Origin{Boot: runs.GetBoot(), Sequence: runs.MakeFirstSync(n.id).Sequence, Runs: heartbeat.Runs}
 	switch _, admission := to.table.Admit(n.id, origin, to.readClock()); admission {
 	case lease.Admitted:
 		to.table.ReceiveHeartbeat(n.id, origin.Boot, heartbeat, to.readClock())
 	case lease.RolledBack:
-		n.Fail(fmt.Errorf("%s has witnessed a run that is not in its history", to))
+		n.Fail(fmt.Errorf("%s has observed a run that is not in its history", to))
 	}
 }

@@ -15,10 +15,10 @@ func AnswerWithoutReplica(host Host, shard keyspace.ShardID, from keyspace.NodeI
 	answerRecoveryQuery(host, shard, from, query, func() *wire.RecoveryAnswer { return &wire.RecoveryAnswer{IsDestroyed: isDestroyed} })
 }
 
-// answerRecoveryQuery waits until this node has durably witnessed the requester's run, so that it will refuse any disk without that run (R5).
+// answerRecoveryQuery waits until this node has durably observed the requester's run, so that it will refuse any disk without that run (R5).
 func answerRecoveryQuery(host Host, shard keyspace.ShardID, from keyspace.NodeID, query Message, describe func() *wire.RecoveryAnswer) {
-	// safeguard: R5-durable-witness
-	if !host.Conditions().Peers.GetPeer(from).IsWitnessDurable {
+	// safeguard: R5-durable-observed-sync
+	if !host.Conditions().Peers.GetPeer(from).IsObservedSyncDurable {
 		return
 	}
 	if answer := describe(); answer != nil {

@@ -141,7 +141,7 @@ func (t *Table) MakeHeartbeat(node keyspace.NodeID, now hlc.Reading) *wire.Heart
 type Reaction struct {
 	// IsFirst: the sender's epoch has just begun, or its link has become idle. An immediate reply shortens its wait for a grant.
 	IsFirst bool
-	// NeedsSync: a grant or a new witness waits for MakeRecord and MarkDurable.
+	// NeedsSync: a grant or a new observed sync waits for MakeRecord and MarkDurable.
 	NeedsSync bool
 }
 
@@ -154,7 +154,7 @@ func (t *Table) ReceiveHeartbeat(node keyspace.NodeID, boot BootID, heartbeat *w
 	if peer.Boot != boot || peer.hasExited || (peer.hasHeartbeat && sentAt < peer.heartbeatSentAt) {
 		return Reaction{}
 	}
-	reaction := Reaction{IsFirst: peer.Epoch == 0 || (peer.receiveGaps.isBusy && !heartbeat.IsBusy), NeedsSync: !peer.IsWitnessDurable}
+	reaction := Reaction{IsFirst: peer.Epoch == 0 || (peer.receiveGaps.isBusy && !heartbeat.IsBusy), NeedsSync: !peer.IsObservedSyncDurable}
 	if peer.Epoch == 0 {
 		t.lastEpoch++
 		t.version++

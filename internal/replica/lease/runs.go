@@ -7,7 +7,7 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// maxRunCount bounds a RunHistory. A witness cannot detect a rollback that this many isolated restarts have followed.
+// maxRunCount bounds a RunHistory. An observer cannot detect a rollback that this many isolated restarts have followed.
 const maxRunCount = 1024
 
 // BootID is a random, non-zero number that identifies one run of a node.
@@ -29,20 +29,20 @@ func (h RunHistory) GetBoot() BootID {
 	return BootID(h[len(h)-1].BootId)
 }
 
-// MakeStartWitness returns the first sync of the last run, which must exist.
-func (h RunHistory) MakeStartWitness(node keyspace.NodeID) *wire.Witness {
-	return &wire.Witness{NodeId: uint64(node), BootId: uint64(h.GetBoot()), Sequence: h[len(h)-1].StartSequence + 1}
+// MakeFirstSync returns the first sync of the last run, which must exist.
+func (h RunHistory) MakeFirstSync(node keyspace.NodeID) *wire.ObservedSync {
+	return &wire.ObservedSync{NodeId: uint64(node), BootId: uint64(h.GetBoot()), Sequence: h[len(h)-1].StartSequence + 1}
 }
 
-// Includes reports whether the witnessed sequence number belongs to the witnessed run in this history, or precedes the history.
+// Includes reports whether the observed sequence number belongs to the observed run in this history, or precedes the history.
 //
 // Comparing numbers alone is not enough. A rolled-back node that runs in
-// isolation syncs past the witnessed number, and appears current after its next restart.
-func (h RunHistory) Includes(witness *wire.Witness) bool {
+// isolation syncs past the observed number, and appears current after its next restart.
+func (h RunHistory) Includes(observed *wire.ObservedSync) bool {
 	for _, run := range slices.Backward(h) {
-		if run.StartSequence < witness.GetSequence() {
+		if run.StartSequence < observed.GetSequence() {
 			// safeguard: old-disk-detection, fix-rollback-run-history
-			return run.BootId == witness.BootId
+			return run.BootId == observed.BootId
 		}
 	}
 	return true

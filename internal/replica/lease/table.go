@@ -61,8 +61,8 @@ type peerState struct {
 	isAdmitting bool
 }
 
-func (p *peerState) makeWitness() *wire.Witness {
-	return &wire.Witness{NodeId: uint64(p.Node), BootId: uint64(p.Boot), Sequence: p.sequence}
+func (p *peerState) makeObservedSync() *wire.ObservedSync {
+	return &wire.ObservedSync{NodeId: uint64(p.Node), BootId: uint64(p.Boot), Sequence: p.sequence}
 }
 
 // Table holds a node's peers. It is safe for concurrent use.
@@ -99,9 +99,9 @@ func NewTable(boot BootID, maxClockSkew time.Duration, record *wire.PeerRecord) 
 		lastEpoch:  Epoch(boot >> 1),
 		endedFloor: maxGranted, maxGranted: maxGranted,
 	}
-	for _, witness := range record.Witnesses {
-		peer := t.getPeer(keyspace.NodeID(witness.NodeId))
-		peer.Boot, peer.sequence = BootID(witness.BootId), witness.Sequence
+	for _, observed := range record.ObservedSyncs {
+		peer := t.getPeer(keyspace.NodeID(observed.NodeId))
+		peer.Boot, peer.sequence = BootID(observed.BootId), observed.Sequence
 	}
 	t.publish()
 	return t
@@ -147,7 +147,7 @@ func (t *Table) Admit(node keyspace.NodeID, origin Origin, now hlc.Reading) (rem
 		if len(origin.Runs) == 0 {
 			return peer.sequence, Unproven
 		}
-		if !origin.Runs.Includes(peer.makeWitness()) {
+		if !origin.Runs.Includes(peer.makeObservedSync()) {
 			return peer.sequence, RolledBack
 		}
 		next := peerState{Peer: Peer{Node: node, Boot: origin.Boot, Runs: origin.Runs, AdmittedAt: now.Monotonic}, sequence: peer.sequence}
@@ -195,7 +195,7 @@ func (t *Table) MakeRecord() *wire.PeerRecord {
 		Runs: t.runs, AllowList: t.allowList, MaxGranted: uint64(max(t.maxGranted, t.endedFloor, t.nextMaxGranted.Add(grantSlack), t.projectedMaxGranted)),
 	}
 	for _, peer := range t.peers {
-		record.Witnesses = append(record.Witnesses, peer.makeWitness())
+		record.ObservedSyncs = append(record.ObservedSyncs, peer.makeObservedSync())
 	}
 	return record
 }
@@ -205,9 +205,9 @@ func (t *Table) MarkDurable(record *wire.PeerRecord) (waiting []keyspace.NodeID)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.maxGranted = hlc.Timestamp(record.MaxGranted)
-	for _, witness := range record.Witnesses {
-		peer := t.getPeer(keyspace.NodeID(witness.NodeId))
-		peer.IsWitnessDurable = BootID(witness.BootId) == peer.Boot
+	for _, observed := range record.ObservedSyncs {
+		peer := t.getPeer(keyspace.NodeID(observed.NodeId))
+		peer.IsObservedSyncDurable = BootID(observed.BootId) == peer.Boot
 	}
 	for _, peer := range t.peers {
 		if peer.isReplyDue && peer.requested <= t.maxGranted {

@@ -90,46 +90,46 @@ func TestRestartKeepsTheFloorAndStartsANewEpoch(t *testing.T) {
 	require.NotContains(t, []Epoch{0, grant.Epoch}, holder.findPeer(grantor).Grant.Epoch)
 }
 
-func TestRolledBackDiskIsRefusedAcrossTheWitnessRestart(t *testing.T) {
-	network, node, witness := startPair()
+func TestRolledBackDiskIsRefusedAcrossTheObserverRestart(t *testing.T) {
+	network, node, observer := startPair()
 	oldSequence := node.origin.Sequence
-	network.runRounds(1, node, witness)
+	network.runRounds(1, node, observer)
 	advertised := node.origin.Sequence
 	node.origin.Sequence = oldSequence
 	node.restart()
 	node.origin.Sequence += 100 // Syncs of the new run must not hide the rollback.
 	for range 2 {
-		remembered, admission := witness.Admit(node.id, node.origin, witness.read())
+		remembered, admission := observer.Admit(node.id, node.origin, observer.read())
 		require.Equal(t, RolledBack, admission)
 		require.Equal(t, advertised, remembered)
-		node.receive(witness.send(node))
-		require.Zero(t, node.findPeer(witness).Grant)
-		witness.restart()
+		node.receive(observer.send(node))
+		require.Zero(t, node.findPeer(observer).Grant)
+		observer.restart()
 		node.restart() // Nor must a restart from above the remembered number.
 	}
 }
 
 func TestFramesWithoutHistoryNeitherExtendTheEpochNorRaiseTheSequence(t *testing.T) {
-	network, node, witness := startPair()
+	network, node, observer := startPair()
 	advertised := node.origin.Sequence
 	node.restart()
 	network.elapsed += Period
-	remembered, admission := witness.Admit(node.id, Origin{Boot: node.origin.Boot, Sequence: advertised + 100}, witness.read())
+	remembered, admission := observer.Admit(node.id, Origin{Boot: node.origin.Boot, Sequence: advertised + 100}, observer.read())
 	require.Equal(t, Unproven, admission)
 	require.Equal(t, advertised, remembered)
-	witness.EndSilentEpochs(witness.read())
-	require.False(t, witness.findPeer(node).IsAlive())
+	observer.EndSilentEpochs(observer.read())
+	require.False(t, observer.findPeer(node).IsAlive())
 }
 
 func TestRollbackToAnEarlierRunIsRefused(t *testing.T) {
-	network, node, witness := startPair()
+	network, node, observer := startPair()
 	oldRecord, oldSequence := node.record, node.origin.Sequence
 	node.restart()
-	network.runRounds(2, node, witness)
+	network.runRounds(2, node, observer)
 	node.record, node.origin.Sequence = oldRecord, oldSequence
 	for range maxRunCount {
 		node.restart()
-		_, admission := witness.Admit(node.id, node.origin, witness.read())
+		_, admission := observer.Admit(node.id, node.origin, observer.read())
 		require.Equal(t, RolledBack, admission)
 		node.sync()
 	}
@@ -137,26 +137,26 @@ func TestRollbackToAnEarlierRunIsRefused(t *testing.T) {
 
 func TestIntactDiskIsAdmittedAfterRestartsInIsolation(t *testing.T) {
 	for _, restartCount := range []int{2, maxRunCount + 1} {
-		network, node, witness := startPair()
+		network, node, observer := startPair()
 		for range restartCount {
 			node.restart()
 			node.sync()
 		}
 		require.LessOrEqual(t, len(node.record.Runs), maxRunCount)
-		network.runRounds(1, node, witness)
-		require.NotZero(t, node.findPeer(witness).Grant.Epoch, "after %d restarts", restartCount)
+		network.runRounds(1, node, observer)
+		require.NotZero(t, node.findPeer(observer).Grant.Epoch, "after %d restarts", restartCount)
 	}
 }
 
 func TestIntactDiskIsAdmittedAndItsEarlierRunIsRefused(t *testing.T) {
-	network, node, witness := startPair()
-	lateFrame := node.send(witness)
+	network, node, observer := startPair()
+	lateFrame := node.send(observer)
 	node.restart()
-	network.runRounds(1, node, witness)
-	require.NotZero(t, node.findPeer(witness).Grant.Epoch)
+	network.runRounds(1, node, observer)
+	require.NotZero(t, node.findPeer(observer).Grant.Epoch)
 
-	epoch := witness.findPeer(node).Epoch
-	_, isAdmitted := witness.receive(lateFrame)
+	epoch := observer.findPeer(node).Epoch
+	_, isAdmitted := observer.receive(lateFrame)
 	require.False(t, isAdmitted)
-	require.Equal(t, epoch, witness.findPeer(node).Epoch)
+	require.Equal(t, epoch, observer.findPeer(node).Epoch)
 }

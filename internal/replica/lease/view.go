@@ -27,8 +27,8 @@ type Peer struct {
 	// Runs ends with Boot, and was admitted at AdmittedAt. It is empty until this run has heard from the peer.
 	Runs       RunHistory
 	AdmittedAt time.Duration
-	// IsWitnessDurable is set once this node would remember Boot after a restart.
-	IsWitnessDurable bool
+	// IsObservedSyncDurable is set once this node would remember Boot after a restart.
+	IsObservedSyncDurable bool
 	// Epoch is this node's epoch for the peer.
 	Epoch Epoch
 	// PreviousEpoch is that of the run before Boot, until its leases expire. That run may continue on a copy of the disk.

@@ -68,7 +68,7 @@ func (r *descriptorChanger) continueMembershipChange() {
 		return
 	}
 	next := r.cloneForChange()
-	var memberRuns []*wire.Witness
+	var memberRuns []*wire.ObservedSync
 	learner, departing := next.FindByRole(wire.Role_ROLE_LEARNER), next.FindByRole(wire.Role_ROLE_DEPARTING)
 	switch {
 	case next.IsJoint():

@@ -35,7 +35,7 @@ type Controller interface {
 // checkpointer keeps the node's checkpoint in the catalog. All but inherited belongs to its task.
 type checkpointer struct {
 	store *Store
-	// inherited is the checkpoint of an earlier run, once this run has replaced its witness. No other copy of the disk can then use or remove it.
+	// inherited is the checkpoint of an earlier run, once this run has replaced its observed sync. No other copy of the disk can then use or remove it.
 	inherited atomic.Pointer[consensus.Checkpoint]
 	// committed is the catalog's checkpoint, or nil if that is unknown. It has the confirmations of spansVersion.
 	committed    *wire.Checkpoint
@@ -112,7 +112,7 @@ func (c *checkpointer) update(hasSilentPeer bool) error {
 	}
 	// safeguard: R4-commit-before-readmission
 	c.committed = nil
-	if next.Witness, err = s.syncAllWorkers(); err != nil {
+	if next.ObservedSync, err = s.syncAllWorkers(); err != nil {
 		return err
 	}
 	// safeguard: R4-commit-before-inheritance
@@ -134,25 +134,25 @@ func (c *checkpointer) compareAndSwap(expected, next *wire.Checkpoint) (*wire.Ch
 	ctx, cancel := s.config.Runtime.WithTimeout(s.ctx, checkpointTimeout)
 	defer cancel()
 	request := &wire.CheckpointRequest{
-		NodeId: uint64(s.config.Node), Checkpoint: next, Runs: runs, ExpectedSequence: expected.GetWitness().GetSequence(),
+		NodeId: uint64(s.config.Node), Checkpoint: next, Runs: runs, ExpectedSequence: expected.GetObservedSync().GetSequence(),
 	}
 	response, err := s.config.Controller.Control(ctx, &wire.ControlRequest{Operation: &wire.ControlRequest_Checkpoint{Checkpoint: request}})
 	if err != nil {
 		return nil, err
 	}
 	// safeguard: R4-disk-includes-sync
-	if witness := response.Checkpoint.GetWitness(); !runs.Includes(witness) {
+	if observed := response.Checkpoint.GetObservedSync(); !runs.Includes(observed) {
 		return nil, fmt.Errorf("%w: the catalog has seen log sequence number %d, which is not in its history",
-			consensus.ErrRolledBack, witness.Sequence)
+			consensus.ErrRolledBack, observed.Sequence)
 	}
-	if next != nil && response.Checkpoint.GetWitness().GetSequence() != next.Witness.Sequence {
+	if next != nil && response.Checkpoint.GetObservedSync().GetSequence() != next.ObservedSync.Sequence {
 		return nil, errors.New("the checkpoint has changed since it was read")
 	}
 	return response.Checkpoint, nil
 }
 
 // syncAllWorkers returns a new sync that holds the effects of every cycle that began before the call.
-func (s *Store) syncAllWorkers() (*wire.Witness, error) {
+func (s *Store) syncAllWorkers() (*wire.ObservedSync, error) {
 	for _, w := range s.workers {
 		reached := s.config.Runtime.NewSignal()
 		// safeguard: R4-cycle-before-sync
@@ -167,5 +167,5 @@ func (s *Store) syncAllWorkers() (*wire.Witness, error) {
 	if err := synced.Wait(s.ctx); err != nil {
 		return nil, err
 	}
-	return &wire.Witness{NodeId: uint64(s.config.Node), BootId: uint64(s.boot), Sequence: uint64(s.syncer.getAcknowledgedSequence())}, nil
+	return &wire.ObservedSync{NodeId: uint64(s.config.Node), BootId: uint64(s.boot), Sequence: uint64(s.syncer.getAcknowledgedSequence())}, nil
 }

@@ -29,7 +29,7 @@ func refuseUpdates(next *wire.Checkpoint) error {
 
 func TestCheckpointNamesASyncThatFollowsTheExclusion(t *testing.T) {
 	runWithStore(t, func(f *storeFixture) {
-		require.Nil(f, f.checkpoint.Witness)
+		require.Nil(f, f.checkpoint.ObservedSync)
 		var sequenceAtRead, updateCount uint64
 		f.interceptCheckpoint = func(next *wire.Checkpoint) error {
 			if next == nil {
@@ -39,7 +39,7 @@ func TestCheckpointNamesASyncThatFollowsTheExclusion(t *testing.T) {
 			var record wire.PeerRecord
 			assert.NoError(f, record.UnmarshalVT(f.config.Log.Metadata()))
 			assert.Equal(f, []uint64{2}, record.AllowList.GetNodeIds(), "the exclusion is not in the log")
-			assert.Greater(f, next.Witness.Sequence, sequenceAtRead)
+			assert.Greater(f, next.ObservedSync.Sequence, sequenceAtRead)
 			updateCount++
 			return nil
 		}
@@ -56,10 +56,10 @@ func TestCheckpointWaitsForTheCycleInProgress(t *testing.T) {
 		resumed := make(chan struct{})
 		f.store.workers[0].post(input{action: func() { <-resumed }})
 		f.stopPeer(3)
-		assert.Nil(f, f.checkpoint.Witness, "the checkpoint preceded the end of the cycle")
+		assert.Nil(f, f.checkpoint.ObservedSync, "the checkpoint preceded the end of the cycle")
 		close(resumed)
 		f.advanceTime()
-		require.NotNil(f, f.checkpoint.Witness)
+		require.NotNil(f, f.checkpoint.ObservedSync)
 	})
 }
 
@@ -99,7 +99,7 @@ func TestCheckpointIsInheritedOnlyUnderThePresentRun(t *testing.T) {
 		require.Nil(f, f.store.readConditions().Checkpoint, "the checkpoint was inherited before the commit")
 		f.interceptCheckpoint = nil
 		f.advanceTime()
-		require.EqualValues(f, f.store.boot, f.checkpoint.Witness.BootId)
+		require.EqualValues(f, f.store.boot, f.checkpoint.ObservedSync.BootId)
 		require.EqualExportedValues(f, stored.Peers, f.store.readConditions().Checkpoint.Peers)
 		// The replica is unconfirmed, so the next run needs the same proof, and must not get a stronger one.
 		require.EqualExportedValues(f, stored.Spans, f.checkpoint.Spans, "the checkpoint lost its spans")
@@ -110,7 +110,7 @@ func TestCheckpointIsInheritedOnlyUnderThePresentRun(t *testing.T) {
 func TestDiskWithoutTheCheckpointsSyncStopsTheStore(t *testing.T) {
 	runWithStore(t, func(f *storeFixture) {
 		f.stopPeer(3)
-		f.checkpoint.Witness.Sequence = uint64(f.config.Log.SyncedSequence()) + 1
+		f.checkpoint.ObservedSync.Sequence = uint64(f.config.Log.SyncedSequence()) + 1
 		f.reboot()
 		f.advanceTime()
 		require.ErrorIs(f, f.failure, consensus.ErrRolledBack, "the store accepted the checkpoint")

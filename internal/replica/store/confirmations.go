@@ -61,7 +61,7 @@ func (c *confirmations) takeRecord(boot lease.BootID) *wire.BootRecord {
 // loadConfirmations keeps those of the previous process if the disk, whose history is runs, is as that process
 // left it. It then names this run in the boot record, so that a crash during the start does not void the proof.
 func (s *Store) loadConfirmations(runs lease.RunHistory) error {
-	witness, record, err := s.config.BootMemory.Load()
+	observed, record, err := s.config.BootMemory.Load()
 	if err != nil {
 		return err
 	}
@@ -72,25 +72,25 @@ func (s *Store) loadConfirmations(runs lease.RunHistory) error {
 	case record == nil:
 	// Any other last run was on another machine, and may have been rolled back.
 	// safeguard: R1-log-sequence, R1-last-run, R1-interrupted-start
-	case uint64(s.startSequence) >= witness.Sequence && runs.Includes(witness) &&
-		slices.Contains([]uint64{witness.BootId, record.BootId}, uint64(runs.GetBoot())):
+	case uint64(s.startSequence) >= observed.Sequence && runs.Includes(observed) &&
+		slices.Contains([]uint64{observed.BootId, record.BootId}, uint64(runs.GetBoot())):
 		c.spans = wire.DecodeSpans(record.ConfirmedSpans)
 	default:
 		s.config.Logger.Warn("the data directory is not as the previous process on this machine left it; its replicas wait for the other members of their shards")
 	}
 	c.isRecordDue = true
 	record = c.takeRecord(s.boot)
-	return s.config.BootMemory.Save(&wire.Witness{BootId: uint64(runs.GetBoot()), Sequence: uint64(s.startSequence)}, record)
+	return s.config.BootMemory.Save(&wire.ObservedSync{BootId: uint64(runs.GetBoot()), Sequence: uint64(s.startSequence)}, record)
 }
 
 // saveBootRecord follows a sync, and precedes every acknowledgement of it. record is nil if it has not changed.
 func (s *Store) saveBootRecord(sequence raftlog.Sequence, record *wire.BootRecord) error {
-	witness := &wire.Witness{BootId: uint64(s.boot), Sequence: uint64(sequence)}
+	observed := &wire.ObservedSync{BootId: uint64(s.boot), Sequence: uint64(sequence)}
 	if record != nil {
-		return s.config.BootMemory.Save(witness, record)
+		return s.config.BootMemory.Save(observed, record)
 	}
 	// safeguard: R1-every-sync
-	return s.config.BootMemory.SaveWitness(witness)
+	return s.config.BootMemory.SaveObservedSync(observed)
 }
 
 func (w *worker) IsSpanConfirmed(span keyspace.Span) bool { return w.store.confirmations.covers(span) }

@@ -1,7 +1,7 @@
 // Package bootmemory keeps a node's last synced log sequence number in memory that outlives the process, but
 // not the boot. No rollback of a disk reaches that memory, so it can prove that the disk is current (R1).
 //
-// The file holds the witness of the last sync in 16 bytes, which each sync overwrites, and then a wire.BootRecord.
+// The file holds the boot ID and sequence number of the last sync in 16 bytes, which each sync overwrites, and then a wire.BootRecord.
 package bootmemory
 
 import (
@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	witnessBytes = 16
+	observedSyncBytes = 16
 	// fileSuffix is the format's version. A build that does not find its own format only lacks the proof.
 	fileSuffix = ".v1"
 )
@@ -45,7 +45,7 @@ func NewFile(fileSystem vfs.FS, directory, diskToken string) *File {
 func (f *File) GetPath() string { return f.path }
 
 // Load returns what was last saved in this boot, or nil.
-func (f *File) Load() (*wire.Witness, *wire.BootRecord, error) {
+func (f *File) Load() (*wire.ObservedSync, *wire.BootRecord, error) {
 	file, err := f.fileSystem.Open(f.path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil, nil
@@ -57,19 +57,19 @@ func (f *File) Load() (*wire.Witness, *wire.BootRecord, error) {
 		return nil, nil, err
 	}
 	record := &wire.BootRecord{}
-	if len(content) < witnessBytes || record.UnmarshalVT(content[witnessBytes:]) != nil {
+	if len(content) < observedSyncBytes || record.UnmarshalVT(content[observedSyncBytes:]) != nil {
 		return nil, nil, fmt.Errorf("%s is corrupt; it is safe to delete", f.path)
 	}
-	return &wire.Witness{BootId: binary.BigEndian.Uint64(content), Sequence: binary.BigEndian.Uint64(content[8:])}, record, nil
+	return &wire.ObservedSync{BootId: binary.BigEndian.Uint64(content), Sequence: binary.BigEndian.Uint64(content[8:])}, record, nil
 }
 
-func encodeWitness(witness *wire.Witness) []byte {
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(make([]byte, 0, witnessBytes), witness.BootId), witness.Sequence)
+func encodeObservedSync(observed *wire.ObservedSync) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(make([]byte, 0, observedSyncBytes), observed.BootId), observed.Sequence)
 }
 
 // Save replaces the whole file atomically. After an error an outdated record may remain, so nothing may be acknowledged.
-func (f *File) Save(witness *wire.Witness, record *wire.BootRecord) error {
-	err := f.replaceFile(witness, record)
+func (f *File) Save(observed *wire.ObservedSync, record *wire.BootRecord) error {
+	err := f.replaceFile(observed, record)
 	if err == nil || f.OnDiscard == nil {
 		return err
 	}
@@ -80,7 +80,7 @@ func (f *File) Save(witness *wire.Witness, record *wire.BootRecord) error {
 	return nil
 }
 
-func (f *File) replaceFile(witness *wire.Witness, record *wire.BootRecord) error {
+func (f *File) replaceFile(observed *wire.ObservedSync, record *wire.BootRecord) error {
 	body, err := record.MarshalVT()
 	if err := errors.Join(err, f.Close()); err != nil {
 		return err
@@ -97,18 +97,18 @@ func (f *File) replaceFile(witness *wire.Witness, record *wire.BootRecord) error
 		return err
 	}
 	f.open = created
-	if _, err := f.open.Write(append(encodeWitness(witness), body...)); err != nil {
+	if _, err := f.open.Write(append(encodeObservedSync(observed), body...)); err != nil {
 		return err
 	}
 	return f.fileSystem.Rename(temporaryPath, f.path)
 }
 
-// SaveWitness replaces the witness of the last Save, with one system call.
-func (f *File) SaveWitness(witness *wire.Witness) error {
+// SaveObservedSync replaces the observed sync of the last Save, with one system call.
+func (f *File) SaveObservedSync(observed *wire.ObservedSync) error {
 	if f.open == nil {
 		return nil
 	}
-	_, err := f.open.WriteAt(encodeWitness(witness), 0)
+	_, err := f.open.WriteAt(encodeObservedSync(observed), 0)
 	return err
 }
 

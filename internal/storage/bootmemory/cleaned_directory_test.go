@@ -16,9 +16,9 @@ func TestSaveRecreatesARemovedDirectory(t *testing.T) {
 	file, record := NewFile(vfs.Default, directory, "token"), &wire.BootRecord{BootId: 7}
 	file.PrepareDirectory = func() error { return os.MkdirAll(directory, 0o700) }
 	for sequence := range uint64(2) {
-		witness := &wire.Witness{BootId: 7, Sequence: sequence}
-		require.NoError(t, file.Save(witness, record))
-		requireContent(t, directory, "token", witness, record)
+		observed := &wire.ObservedSync{BootId: 7, Sequence: sequence}
+		require.NoError(t, file.Save(observed, record))
+		requireContent(t, directory, "token", observed, record)
 		require.NoError(t, os.RemoveAll(directory))
 	}
 	require.NoError(t, file.Close())
@@ -29,10 +29,10 @@ func TestFailedSaveLeavesNoOutdatedRecord(t *testing.T) {
 	file, record := NewFile(vfs.Default, directory, "token"), &wire.BootRecord{BootId: 7}
 	var discardError error
 	file.OnDiscard = func(err error) { discardError = err }
-	require.NoError(t, file.Save(&wire.Witness{BootId: 7, Sequence: 1}, record))
+	require.NoError(t, file.Save(&wire.ObservedSync{BootId: 7, Sequence: 1}, record))
 	require.NoError(t, os.MkdirAll(filepath.Join(file.GetPath()+".tmp", "obstacle"), 0o700))
-	require.NoError(t, file.Save(&wire.Witness{BootId: 7, Sequence: 2}, record))
+	require.NoError(t, file.Save(&wire.ObservedSync{BootId: 7, Sequence: 2}, record))
 	require.Error(t, discardError)
-	require.NoError(t, file.SaveWitness(&wire.Witness{BootId: 7, Sequence: 3}))
+	require.NoError(t, file.SaveObservedSync(&wire.ObservedSync{BootId: 7, Sequence: 3}))
 	requireContent(t, directory, "token", nil, nil)
 }

@@ -36,11 +36,11 @@ func TestRecordSurvivesAChangeOfUser(t *testing.T) {
 	// No account has these IDs, and no concurrent test process.
 	firstUserID := 1<<30 + 2*os.Getpid()
 	runAsUser(t, firstUserID, func(file *File) {
-		require.NoError(t, file.Save(&wire.Witness{BootId: 7, Sequence: 1}, &wire.BootRecord{BootId: 7}))
+		require.NoError(t, file.Save(&wire.ObservedSync{BootId: 7, Sequence: 1}, &wire.BootRecord{BootId: 7}))
 	})
 	runAsUser(t, firstUserID+1, func(file *File) {
-		witness, _, err := file.Load()
+		observed, _, err := file.Load()
 		require.NoError(t, err)
-		require.NotNil(knownissue.ExpectFailure(t), witness)
+		require.NotNil(knownissue.ExpectFailure(t), observed)
 	})
 }

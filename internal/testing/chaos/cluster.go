@@ -34,10 +34,10 @@ type cluster struct {
 	nodes     []*node
 	operator  *localcluster.Operator
 	client    *client.Client
-	// witnessMutex keeps a kill of all nodes apart from a rollback, which is detected
+	// observerMutex keeps a kill of all nodes apart from a rollback, which is detected
 	// only by a peer that remembers the newer disk (S4).
-	witnessMutex sync.Mutex
-	// lossMutex is locked before witnessMutex. A disk loss holds it until its repair, and a reboot only until the node has started.
+	observerMutex sync.Mutex
+	// lossMutex is locked before observerMutex. A disk loss holds it until its repair, and a reboot only until the node has started.
 	lossMutex sync.Mutex
 	// lostNodeID is the node ID of the disk loss that is not repaired yet, or 0.
 	lostNodeID atomic.Uint64

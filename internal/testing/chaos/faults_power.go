@@ -59,9 +59,9 @@ func (c *cluster) declareLostDisk(ctx context.Context, status client.Status) {
 	}
 }
 
-// rollBackWithoutWitness lets two replicas of a shard acknowledge writes that the third misses. One of
-// the two then forgets them, and runs beside the third while the other, their only witness, is down.
-func (c *cluster) rollBackWithoutWitness(ctx context.Context, e *event) bool {
+// rollBackWithoutObserver lets two replicas of a shard acknowledge writes that the third misses. One of
+// the two then forgets them, and runs beside the third while the other, their only observer, is down.
+func (c *cluster) rollBackWithoutObserver(ctx context.Context, e *event) bool {
 	members, err := c.FindReplicaNodes(ctx, keyspace.MakeKey(keyspace.TenantID(1+e.IntN(tenantCount)), nil))
 	nodes := slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return !slices.Contains(members, n.Node) })
 	if err != nil || len(nodes) < minNodeCount {

@@ -62,8 +62,8 @@ func (c *cluster) killAll(ctx context.Context, e *event) bool {
 
 // interruptAll restarts the nodes at different times, within a second.
 func (c *cluster) interruptAll(ctx context.Context, e *event, stop func(*node)) bool {
-	c.witnessMutex.Lock()
-	defer c.witnessMutex.Unlock()
+	c.observerMutex.Lock()
+	defer c.observerMutex.Unlock()
 	for _, n := range c.nodes {
 		n.processMutex.Lock()
 		defer n.processMutex.Unlock()
@@ -110,8 +110,8 @@ func (c *cluster) rollBackNode(ctx context.Context, e *event, n *node, runSteps 
 	if !isFound {
 		return false
 	}
-	c.witnessMutex.Lock()
-	defer c.witnessMutex.Unlock()
+	c.observerMutex.Lock()
+	defer c.observerMutex.Unlock()
 	oldCopy := filepath.Join(c.directory, n.Name+".copy")
 	c.interruptNode(ctx, n, 0, func() error {
 		c.recorder.logf(e.name, "%s is killed for a copy of its disk", n.Name)

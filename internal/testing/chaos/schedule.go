@@ -39,7 +39,7 @@ var lanes = []lane{
 	{"loss", 10 * time.Second, []fault{newExclusiveFault("wipe", (*cluster).wipeDisk), newExclusiveFault("rollback", (*cluster).rollBackDisk)}},
 	{"power", 15 * time.Second, []fault{
 		newExclusiveFault("reboot", (*cluster).rebootNode), newExclusiveFault("reboot-all", (*cluster).rebootAll),
-		newExclusiveFault("rollback-unwitnessed", (*cluster).rollBackWithoutWitness),
+		newExclusiveFault("rollback-unwitnessed", (*cluster).rollBackWithoutObserver),
 	}},
 	{"impairment", 4 * time.Second, impairmentFaults},
 	{"client", 10 * time.Second, []fault{{"idle-connections", (*cluster).leakConnections}}},

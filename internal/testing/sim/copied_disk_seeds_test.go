@@ -28,8 +28,8 @@ func runUnderChanges(seed uint64, trace io.Writer, fault func(*swarm)) Result {
 	})
 }
 
-// restoreWithoutWitnesses restores one node from a file copy while every node that saw a later state of it is unreachable.
-func (s *swarm) restoreWithoutWitnesses() {
+// restoreWithoutObservers restores one node from a file copy while every node that saw a later state of it is unreachable.
+func (s *swarm) restoreWithoutObservers() {
 	copied := s.drawNode()
 	s.Partition(copied)
 	// The image may hold one frame that is written but not synced.
@@ -37,24 +37,24 @@ func (s *swarm) restoreWithoutWitnesses() {
 	s.Sleep(s.drawDuration(0, maxFaultDuration))
 	side := []*Node{copied}
 	for range drawElement(s.random, 1, 1, 2) {
-		witness := s.drawNode()
-		s.GetLink(copied, witness).heal()
-		s.GetLink(witness, copied).heal()
-		side = append(side, witness)
+		observer := s.drawNode()
+		s.GetLink(copied, observer).heal()
+		s.GetLink(observer, copied).heal()
+		side = append(side, observer)
 	}
 	s.sleepUpTo(maxFaultDuration)
 	s.Partition(side...)
 	s.Sleep(s.drawDuration(time.Second, maxFaultDuration))
 	if !slices.ContainsFunc(side, func(other *Node) bool {
-		return slices.ContainsFunc(s.monitor.durableRecords[other.id].GetWitnesses(), func(witness *wire.Witness) bool {
-			return witness.NodeId == uint64(id) && witness.Sequence > sequence
+		return slices.ContainsFunc(s.monitor.durableRecords[other.id].GetObservedSyncs(), func(observed *wire.ObservedSync) bool {
+			return observed.NodeId == uint64(id) && observed.Sequence > sequence
 		})
 	}) {
 		return
 	}
 	copied.RestoreDisk(image, true)
-	for _, witness := range slices.DeleteFunc(side, func(node *Node) bool { return node == copied }) {
-		s.Partition(witness)
+	for _, observer := range slices.DeleteFunc(side, func(node *Node) bool { return node == copied }) {
+		s.Partition(observer)
 	}
 	for range drawElement(s.random, 1, 2) {
 		copied.Start()
@@ -64,15 +64,15 @@ func (s *swarm) restoreWithoutWitnesses() {
 	s.end = s.now
 	s.Heal()
 	s.Sleep(2 * maxFaultDuration)
-	// A copy that no longer shares a shard with a witness is never detected, and would keep the ID that checkSettled refuses.
+	// A copy that no longer shares a shard with an observer is never detected, and would keep the ID that checkSettled refuses.
 	if copied.IsOpen() && copied.id == id {
 		copied.WipeDisk()
 	}
 }
 
-func TestUnwitnessedCopySeeds(t *testing.T) {
+func TestUnobservedCopySeeds(t *testing.T) {
 	totals := runSeeds(t, func(seed uint64, trace io.Writer) Result {
-		return runUnderChanges(seed, trace, (*swarm).restoreWithoutWitnesses)
+		return runUnderChanges(seed, trace, (*swarm).restoreWithoutObservers)
 	}, listSeeds(*firstSeed, getSeedCount(20, 2)))
 	if *seedCount == 0 && !isQuickRun() {
 		require.Positive(t, totals["rollback detected"])

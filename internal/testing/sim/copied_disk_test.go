@@ -25,7 +25,7 @@ func TestCopiedDiskWaitsForItsVotersWhenAllClocksStepBack(t *testing.T) {
 	})
 }
 
-// Only the added node has witnessed the later state of the copied disk, whose log lists that node but whose engine does not.
+// Only the added node has observed the later state of the copied disk, whose log lists that node but whose engine does not.
 func TestCopiedDiskWaitsForAVoterThatOnlyItsLogNames(t *testing.T) {
 	for name, step := range map[string]time.Duration{"correct clocks": 0, "clocks step back": clockStep} {
 		t.Run(name, func(t *testing.T) {
@@ -62,8 +62,8 @@ func TestCopiedDiskDoesNotVoteInAShardThatItJoinedAfterTheCopy(t *testing.T) {
 	})
 }
 
-// The copy has logged the promotion of the only witness, but still lists it as a learner. The lagging voter
-// does not list it at all and would grant its vote, so the copy could win a term that the witness has led.
+// The copy has logged the promotion of the only observer, but still lists it as a learner. The lagging voter
+// does not list it at all and would grant its vote, so the copy could win a term that the observer has led.
 func TestCopiedDiskDoesNotCampaignBeforeItsLearnerAnswers(t *testing.T) {
 	runScenario(t, Config{NodeCount: 9, NetworkLatency: 10 * time.Millisecond}, func(c *Cluster) {
 		f := newSplitFixture(c)
@@ -132,16 +132,16 @@ func TestCopiedDiskWaitsAfterAllClocksWereAhead(t *testing.T) {
 	})
 }
 
-// A leader sends an entry before it syncs it, so the follower that acknowledges the entry is no witness of that sync.
+// A leader sends an entry before it syncs it, so the follower that acknowledges the entry is no observer of that sync.
 func TestCopiedLeaderKeepsItsLastWrite(t *testing.T) {
 	runScenario(t, Config{NetworkLatency: 10 * time.Millisecond}, func(c *Cluster) {
 		f := newSplitFixture(c)
 		copied := f.leader
 		c.Sleep(2 * time.Second)
-		image := f.copyBeforeUnwitnessedWrite(copied, f.acknowledging)
+		image := f.copyBeforeUnobservedWrite(copied, f.acknowledging)
 		c.Sleep(5 * time.Second)
 		copied.RestoreDisk(image, true)
-		copied.lostID = 0 // No peer may have witnessed the rollback, so the node can keep its ID.
+		copied.lostID = 0 // No peer may have observed the rollback, so the node can keep its ID.
 		copied.Start()
 		c.GetLink(copied, f.acknowledging).heal()
 		c.Sleep(300 * time.Millisecond)
@@ -156,7 +156,7 @@ func TestCopiedLeaderKeepsItsLastWrite(t *testing.T) {
 func TestDeposedLeaderDoesNotCountACopiedDisk(t *testing.T) {
 	runScenario(t, Config{Retention: time.Minute, GCInterval: 20 * time.Second}, func(c *Cluster) {
 		f := newSettledFixture(c)
-		copied, witness := f.lagging, f.acknowledging
+		copied, observer := f.lagging, f.acknowledging
 		f.client.MustLead(f.tenant.ID, "right", f.leader)
 		c.Sleep(time.Second)
 		c.Partition(f.leader)
@@ -164,7 +164,7 @@ func TestDeposedLeaderDoesNotCountACopiedDisk(t *testing.T) {
 		image := copied.CopyDisk()
 		c.Sleep(3 * time.Second)
 		f.waitForWrite("a successor takes a write")
-		f.rollBackWrite(copied, witness, image)
+		f.rollBackWrite(copied, observer, image)
 		copied.Start()
 		c.Sleep(2 * time.Second)
 		c.HealNetwork()
@@ -174,7 +174,7 @@ func TestDeposedLeaderDoesNotCountACopiedDisk(t *testing.T) {
 	})
 }
 
-// A sole voter asks no member for a vote, so only its check of its own disk keeps it from leading a term that the witness has led.
+// A sole voter asks no member for a vote, so only its check of its own disk keeps it from leading a term that the observer has led.
 func TestCopiedSoleVoterDoesNotCampaignAfterItLoggedAPromotion(t *testing.T) {
 	runScenario(t, Config{NetworkLatency: 10 * time.Millisecond, SyncLatency: 4 * time.Millisecond, FlushInterval: time.Hour}, func(c *Cluster) {
 		f := newSettledFixture(c)
@@ -228,7 +228,7 @@ func TestCopiedLeaderKeepsItsLastCeiling(t *testing.T) {
 		read := f.client.GetFromNode(copied, f.tenant, "right", Read{At: c.Now().Add(300 * time.Millisecond).Timestamp()})
 		require.True(c, read.IsServed())
 		copied.RestoreDisk(image, true)
-		copied.lostID = 0 // No peer has witnessed a later sync.
+		copied.lostID = 0 // No peer has observed a later sync.
 		for _, node := range c.Nodes {
 			node.SetClockOffset(-clockStep)
 		}
@@ -257,23 +257,23 @@ func TestCopiedDiskDoesNotElectAnEarlierCandidate(t *testing.T) {
 		c.Sleep(time.Second)
 		term := f.getTerm(copied)
 		c.Partition(copied)
-		candidate, witness := f.lagging, f.acknowledging
+		candidate, observer := f.lagging, f.acknowledging
 		f.waitForStep("a follower wins a pre-vote", func() bool {
-			candidate, witness = witness, candidate
+			candidate, observer = observer, candidate
 			return f.getTerm(candidate) > term
 		})
 		candidate.StallDisk(time.Hour)
 		c.HealNetwork()
 		c.Partition(candidate)
 		c.Sleep(time.Second)
-		require.Equal(c, term, f.getTerm(witness))
-		image := f.copyBeforeUnwitnessedWrite(copied, witness)
+		require.Equal(c, term, f.getTerm(observer))
+		image := f.copyBeforeUnobservedWrite(copied, observer)
 		copied.RestoreDisk(image, true)
-		copied.lostID = 0 // No peer has witnessed a later sync.
+		copied.lostID = 0 // No peer has observed a later sync.
 		copied.Start()
-		c.GetLink(copied, witness).heal()
+		c.GetLink(copied, observer).heal()
 		c.Sleep(300 * time.Millisecond)
-		witness.Kill()
+		observer.Kill()
 		c.HealNetwork()
 		c.Sleep(time.Second)
 		candidate.StallDisk(0)
@@ -362,7 +362,7 @@ func TestCopyThatLoggedTheLastVoterRemovalDoesNotServe(t *testing.T) {
 				c.Partition(copied)
 				f.client.MustPut(f.tenant, "right")
 				copied.RestoreDisk(images[len(images)-int(delay.Milliseconds())], true)
-				copied.lostID = 0 // No peer has witnessed a later sync.
+				copied.lostID = 0 // No peer has observed a later sync.
 
 				outgoing.CutPower(1) // It loses its commit index.
 				outgoing.Start()

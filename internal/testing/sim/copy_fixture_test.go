@@ -8,7 +8,7 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// joinShardAfterCopy copies the disk of a spare node, makes that node a voter, and partitions it with the leader, its only witness.
+// joinShardAfterCopy copies the disk of a spare node, makes that node a voter, and partitions it with the leader, its only observer.
 func (f *splitFixture) joinShardAfterCopy() (copied *Node, image DiskImage) {
 	copied = f.findSpare(f.acknowledging)
 	require.Empty(f, copied.ListReplicas())
@@ -34,11 +34,11 @@ func (f *splitFixture) partitionWithNewLeader(copied, added *Node) {
 	f.Sleep(2 * time.Second)
 }
 
-// rollBackWrite has only witness and copied log a write, stops witness, and restores copied from an older image.
-func (f *splitFixture) rollBackWrite(copied, witness *Node, image DiskImage) {
+// rollBackWrite has only observer and copied log a write, stops observer, and restores copied from an older image.
+func (f *splitFixture) rollBackWrite(copied, observer *Node, image DiskImage) {
 	f.client.MustPut(f.tenant, "right")
 	f.Sleep(time.Second)
-	witness.Kill()
+	observer.Kill()
 	copied.RestoreDisk(image, true)
 }
 
@@ -47,8 +47,8 @@ func (f *splitFixture) requireUnavailable() {
 }
 
 // restoreAfterWrite is rollBackWrite, and starts copied twice. The shard must stay unavailable, because no running node has the write.
-func (f *splitFixture) restoreAfterWrite(copied, witness *Node, image DiskImage) {
-	f.rollBackWrite(copied, witness, image)
+func (f *splitFixture) restoreAfterWrite(copied, observer *Node, image DiskImage) {
+	f.rollBackWrite(copied, observer, image)
 	for _, node := range f.Nodes {
 		node.SetClockOffset(-f.config.CommonClockError)
 	}
@@ -67,9 +67,9 @@ func (f *splitFixture) restoreAfterWrite(copied, witness *Node, image DiskImage)
 	f.requireUnavailable()
 }
 
-// copyBeforeUnwitnessedWrite returns an image of the leader's disk that lacks an acknowledged write.
+// copyBeforeUnobservedWrite returns an image of the leader's disk that lacks an acknowledged write.
 // The link to follower is cut before the stall ends, so no frame announces a later sync.
-func (f *splitFixture) copyBeforeUnwitnessedWrite(copied, follower *Node) DiskImage {
+func (f *splitFixture) copyBeforeUnobservedWrite(copied, follower *Node) DiskImage {
 	copied.StallDisk(250 * time.Millisecond)
 	f.Sleep(150 * time.Millisecond)
 	image := copied.CopyDisk()

@@ -54,10 +54,10 @@ func TestRolledBackDiskDoesNotHideAnAcknowledgedWrite(t *testing.T) {
 	runScenario(t, slowMaintenanceConfig, func(c *Cluster) {
 		client, tenant, leader := createTenantWithKey(c)
 		others := listOthers(c, leader)
-		rolledBack, witness := others[0], others[1]
+		rolledBack, observer := others[0], others[1]
 		image := rolledBack.CopyDisk()
 		c.Sleep(time.Second)
-		c.Partition(witness)
+		c.Partition(observer)
 		client.MustPut(tenant, "key")
 		rolledBack.RestoreDisk(image, false)
 		leader.Kill()

@@ -72,7 +72,7 @@ var allFaults = []action[*swarm]{
 	{"unmounted volume", 1, (*swarm).bootWithoutVolumes},
 	{"wiped disk", 1, (*swarm).wipeDisk},
 	{"rolled-back disk", 2, (*swarm).rollBackDisk},
-	{"rolled-back disk without its witness", 6, (*swarm).rollBackWithoutWitness},
+	{"rolled-back disk without its observer", 6, (*swarm).rollBackWithoutObserver},
 }
 
 // drawNode prefers nodes that lead.

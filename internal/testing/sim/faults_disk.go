@@ -41,7 +41,7 @@ func (s *swarm) isRepaired() bool {
 	if !slices.ContainsFunc(s.Nodes, func(node *Node) bool { return node.lostID != 0 }) {
 		return true
 	}
-	// A witness may yet report the rollback of a node that has kept its ID.
+	// An observer may yet report the rollback of a node that has kept its ID.
 	hasKeptID := slices.ContainsFunc(s.Nodes, func(node *Node) bool { return node.id == node.lostID })
 	return !hasKeptID && !s.hasUnmountedVolume() && s.checkSettled() == nil
 }
@@ -52,7 +52,7 @@ func (s *swarm) wipeDisk() {
 	}
 }
 
-// rollBackDisk restores an image only if every other node has durably witnessed a later state. The node must then give up its ID.
+// rollBackDisk restores an image only if every other node has durably observed a later state. The node must then give up its ID.
 func (s *swarm) rollBackDisk() {
 	node := s.drawNode()
 	if !node.instance.isOpen() {
@@ -62,12 +62,12 @@ func (s *swarm) rollBackDisk() {
 	id, image, sequence := node.id, node.CopyDisk(), uint64(node.instance.components.Log.SyncedSequence())+1
 	s.Sleep(300 * time.Millisecond)
 	s.sleepUpTo(maxFaultDuration / 2)
-	lacksWitness := func(other *Node) bool {
-		return other != node && !slices.ContainsFunc(s.monitor.durableRecords[other.id].GetWitnesses(), func(witness *wire.Witness) bool {
-			return witness.NodeId == uint64(id) && witness.Sequence > sequence
+	lacksObservedSync := func(other *Node) bool {
+		return other != node && !slices.ContainsFunc(s.monitor.durableRecords[other.id].GetObservedSyncs(), func(observed *wire.ObservedSync) bool {
+			return observed.NodeId == uint64(id) && observed.Sequence > sequence
 		})
 	}
-	if node.id == id && s.isRepaired() && !slices.ContainsFunc(s.Nodes, lacksWitness) {
+	if node.id == id && s.isRepaired() && !slices.ContainsFunc(s.Nodes, lacksObservedSync) {
 		s.crashNodes([]*Node{node}, func(node *Node) { node.RestoreDisk(image, s.drawBool(0.5)) })
 	}
 }

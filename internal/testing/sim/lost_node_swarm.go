@@ -14,7 +14,7 @@ var lostNodeFaults = []action[*swarm]{
 	{"wiped disk", 1, (*swarm).wipeDisk},
 	{"unmounted volume", 1, (*swarm).bootWithoutVolumes},
 	{"rolled-back disk", 1, (*swarm).rollBackDisk},
-	{"rolled-back disk without its witness", 1, (*swarm).rollBackWithoutWitness},
+	{"rolled-back disk without its observer", 1, (*swarm).rollBackWithoutObserver},
 	{"clock step beyond the bound", 3, (*swarm).stepClockBeyondBound},
 	{"isolated start with a wrong clock", 4, (*swarm).startIsolatedWithWrongClock},
 	{"kill", 2, func(s *swarm) { s.crashNodes(s.drawNodes(), (*Node).Kill) }},

@@ -35,7 +35,7 @@ type Node struct {
 	// id is the newest ID that a process has opened its store under. lostID is the newest that a fault has damaged.
 	id, lostID   keyspace.NodeID
 	isRolledBack bool
-	// mayKeepID is set if no peer may have witnessed the state that lostID has lost.
+	// mayKeepID is set if no peer may have observed the state that lostID has lost.
 	mayKeepID bool
 
 	disk *fileSystem

@@ -39,14 +39,14 @@ func (f *splitFixture) requireUnavailableAfterRollback(c *Cluster, rollBack func
 	f.waitForWrite("two nodes take a write")
 	f.leader.Kill()
 	rollBack()
-	f.acknowledging.mayKeepID = true // The witness was killed before it stored what it saw.
+	f.acknowledging.mayKeepID = true // The observer was killed before it stored what it saw.
 	f.acknowledging.Start()
 	c.HealNetwork()
 	c.Sleep(10 * time.Second)
 	f.requireUnavailable()
 }
 
-func TestRolledBackDiskWaitsForItsWitness(t *testing.T) {
+func TestRolledBackDiskWaitsForItsObserver(t *testing.T) {
 	for name, method := range rollbackMethods {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, Config{}, func(c *Cluster) {
@@ -59,8 +59,8 @@ func TestRolledBackDiskWaitsForItsWitness(t *testing.T) {
 	}
 }
 
-// The checkpoint exempts the lagging node, and not the witness.
-func TestRolledBackDiskWithACheckpointWaitsForItsWitness(t *testing.T) {
+// The checkpoint exempts the lagging node, and not the observer.
+func TestRolledBackDiskWithACheckpointWaitsForItsObserver(t *testing.T) {
 	for name, method := range rollbackMethods {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, Config{NodeCount: 9}, func(c *Cluster) {
@@ -73,18 +73,18 @@ func TestRolledBackDiskWithACheckpointWaitsForItsWitness(t *testing.T) {
 	}
 }
 
-// The image says that the node has stopped working with the witness. The catalog has since recorded otherwise.
+// The image says that the node has stopped working with the observer. The catalog has since recorded otherwise.
 func TestRolledBackDiskCannotUseAWithdrawnCheckpoint(t *testing.T) {
 	runScenario(t, Config{NodeCount: 9}, func(c *Cluster) {
 		f := newSplitFixture(c)
-		restored, witness := f.acknowledging, f.lagging
+		restored, observer := f.acknowledging, f.lagging
 		c.Sleep(5 * time.Second)
 		c.setConnected(restored, f.leader, false)
 		image := restored.CopyDisk()
 		c.HealNetwork()
 		c.Partition(f.leader)
 		f.waitForWrite("the other two nodes take a write")
-		f.restoreAfterWrite(restored, witness, image)
+		f.restoreAfterWrite(restored, observer, image)
 	})
 }
 

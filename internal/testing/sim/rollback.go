@@ -45,15 +45,15 @@ func (s *swarm) drawReplicaNodes(tenant keyspace.TenantID, key string) (nodes []
 	return nodes
 }
 
-// rollBackWithoutWitness lets a node work with only one other, and then has its older disk meet all but that one.
-func (s *swarm) rollBackWithoutWitness() {
+// rollBackWithoutObserver lets a node work with only one other, and then has its older disk meet all but that one.
+func (s *swarm) rollBackWithoutObserver() {
 	tenant, key := s.drawTenant(), s.drawKey()
 	members := s.drawReplicaNodes(tenant.ID, key)
 	if len(members) < 3 || !s.isRepaired() {
 		return
 	}
-	node, witness, lagging := members[0], members[1], members[2]
-	s.Logf("  on %s, with witness %s", node, witness)
+	node, observer, lagging := members[0], members[1], members[2]
+	s.Logf("  on %s, with observer %s", node, observer)
 	id, image := node.id, node.CopyDisk()
 	rollBack := func() { node.RestoreDisk(image, s.drawBool(0.7)) }
 	if s.drawBool(0.3) {
@@ -67,7 +67,7 @@ func (s *swarm) rollBackWithoutWitness() {
 		s.visitCrossingLinks(side, func(out, in *Link) { out.IsCut, in.IsCut = isCut, isCut })
 	}
 	// With one lagging node the catalog stays available, and stores checkpoints.
-	side := drawElement(s.random, []*Node{node, witness}, []*Node{lagging})
+	side := drawElement(s.random, []*Node{node, observer}, []*Node{lagging})
 	setCut(true, side...)
 	// These sleeps outlast the other faults. A short cut ends before a checkpoint, which would reveal the rollback.
 	unit := drawElement(s.random, 100*time.Millisecond, time.Second)
@@ -79,14 +79,14 @@ func (s *swarm) rollBackWithoutWitness() {
 	s.NewClient().Write(tenant, key, Write{}) // The workers may have ended.
 	// The cut has unsettled the cluster, so isRepaired cannot tell whether another disk was damaged meanwhile.
 	if node.id == id && !slices.ContainsFunc(s.Nodes, func(other *Node) bool { return other.lostID != 0 || other.remountedID != 0 }) {
-		s.counts["rollback without a witness"]++
+		s.counts["rollback without an observer"]++
 		rollBack()
 		node.mayKeepID = true
 		node.Start()
 	}
 	setCut(false, side...)
-	setCut(true, witness)
+	setCut(true, observer)
 	s.Sleep(s.drawDuration(time.Second, 4*time.Second))
 	s.NewClient().Scan(tenant, "", "", Read{})
-	setCut(false, witness)
+	setCut(false, observer)
 }

@@ -8,23 +8,23 @@ import (
 )
 
 // The image holds the left shard's lock, but neither the right shard's last write nor its freeze.
-// Only the right shard's leader witnesses a later state, so the left shard's leader sends the node the merge entry.
+// Only the right shard's leader observes a later state, so the left shard's leader sends the node the merge entry.
 func TestRolledBackNodeDoesNotAbsorbAShardWhoseFreezeItLost(t *testing.T) {
 	runScenario(t, untruncatedConfig, func(c *Cluster) {
 		f := newMergeFixture(c)
-		restored, witness := f.lagging, f.acknowledging
-		f.client.MustLead(f.tenant.ID, "right", witness)
-		c.setConnected(restored, witness, false)
+		restored, observer := f.lagging, f.acknowledging
+		f.client.MustLead(f.tenant.ID, "right", observer)
+		c.setConnected(restored, observer, false)
 		f.client.MustPut(f.tenant, "right")
 		require.NoError(c, f.client.Merge(f.left, f.right))
 		f.waitForStep("the node applies the lock", func() bool { return f.findState(restored, f.left.ID()).Merge != nil })
 		c.setConnected(restored, f.leader, false)
 		id, image := restored.id, restored.CopyDisk()
-		c.setConnected(restored, witness, true)
+		c.setConnected(restored, observer, true)
 		c.WaitUntil("the leader absorbs the right shard", func() bool { return f.hasAbsorbed(f.leader) })
 
 		restored.RestoreDisk(image, false)
-		c.setConnected(restored, witness, false)
+		c.setConnected(restored, observer, false)
 		c.setConnected(restored, f.leader, true)
 		restored.Start()
 		c.Sleep(2 * time.Second)

@@ -117,7 +117,7 @@ func TestSeeds(t *testing.T) {
 	totals := runSeeds(t, RunSeed, slices.Compact(seeds))
 	expected := []string{
 		"election", "handoff", "Raft snapshot installed", "replica added", "split", "merge", "version swept", "value file cleaned",
-		"rollback detected", "rollback without a witness", "rejoin with an empty disk", "stop after a failed sync", "power loss right after a flush", "crash during an engine call",
+		"rollback detected", "rollback without an observer", "rejoin with an empty disk", "stop after a failed sync", "power loss right after a flush", "crash during an engine call",
 		"atomic batch ok", "atomic batch condition_failed", "atomic batch outcome_unknown", "usage ok", "multi-get ok",
 		"tenant deleted", "snapshot created", "read at a hold below the watermark", "read answered by a follower", "timestamp checked against durable grants",
 		"outcome outcome_unknown", "outcome below_watermark", "outcome condition_failed", "outcome tenant_not_found",

@@ -57,9 +57,9 @@ func TestNodeThatSendsHeartbeatsIsNotDeclaredLost(t *testing.T) {
 
 func TestDeclarationDoesNotCountTheNodeOfAReservedOne(t *testing.T) {
 	runScenario(t, Config{}, func(c *Cluster) {
-		witness, reserved, killed, client := c.Nodes[0], c.Nodes[1], c.Nodes[2], c.NewClient()
+		observer, reserved, killed, client := c.Nodes[0], c.Nodes[1], c.Nodes[2], c.NewClient()
 		reservation := &wire.Declaration{Id: 1, LostNodeIds: []uint64{uint64(reserved.id)}}
-		require.NoError(c, submitToNode(c, witness, wire.Operation_OPERATION_INSPECT_NODE, &wire.InspectionRequest{Reservation: reservation}).Err())
+		require.NoError(c, submitToNode(c, observer, wire.Operation_OPERATION_INSPECT_NODE, &wire.InspectionRequest{Reservation: reservation}).Err())
 		killed.Kill()
 		require.ErrorContains(c, client.DeclareLost(killed.id), "no majority")
 		c.Sleep(time.Minute)

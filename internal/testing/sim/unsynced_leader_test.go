@@ -42,7 +42,7 @@ func TestLeaderWhoseEngineIsAheadOfItsLogLosesNothing(t *testing.T) {
 					f.leader.CutPower(1)
 					f.lagging.CutPower(1)
 					f.acknowledging.RestoreDisk(image, true)
-					f.acknowledging.mayKeepID = true // Its witnesses may not have stored what they saw.
+					f.acknowledging.mayKeepID = true // Its observers may not have stored what they saw.
 					c.Heal()
 					c.WaitUntil("the change is complete", func() bool { return isChanged })
 					f.client.MustLead(f.tenant.ID, "right", f.leader)
