@@ -90,7 +90,7 @@ type RebuildResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In key order.
 	Shards []*RebuiltShard `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
-	// The stamp and watermark of the new shards, or 0 if none was created.
+	// The applied timestamp and watermark of the new shards, or 0 if none was created.
 	Floor uint64 `protobuf:"fixed64,2,opt,name=floor,proto3" json:"floor,omitempty"`
 	// The shards with keys that any earlier rebuild has replaced, and whose loss may be missing from shards. In ascending order.
 	EarlierShardIds []uint64 `protobuf:"varint,3,rep,packed,name=earlier_shard_ids,json=earlierShardIds,proto3" json:"earlier_shard_ids,omitempty"`
@@ -226,8 +226,8 @@ type ReplicaProgress struct {
 	Shard  *Descriptor            `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	NodeId uint64                 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	// The last entry that RebuildStep.commit_log would apply.
-	LastEntry *EntryID `protobuf:"bytes,3,opt,name=last_entry,json=lastEntry,proto3" json:"last_entry,omitempty"`
-	Stamp     uint64   `protobuf:"fixed64,4,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	LastEntry        *EntryID `protobuf:"bytes,3,opt,name=last_entry,json=lastEntry,proto3" json:"last_entry,omitempty"`
+	AppliedTimestamp uint64   `protobuf:"fixed64,4,opt,name=applied_timestamp,json=appliedTimestamp,proto3" json:"applied_timestamp,omitempty"`
 	// RebuildStep.commit_log would apply more entries, or has not finished.
 	HasLogTail bool `protobuf:"varint,5,opt,name=has_log_tail,json=hasLogTail,proto3" json:"has_log_tail,omitempty"`
 	// The result of the last change of members in those entries, if there is one.
@@ -289,9 +289,9 @@ func (x *ReplicaProgress) GetLastEntry() *EntryID {
 	return nil
 }
 
-func (x *ReplicaProgress) GetStamp() uint64 {
+func (x *ReplicaProgress) GetAppliedTimestamp() uint64 {
 	if x != nil {
-		return x.Stamp
+		return x.AppliedTimestamp
 	}
 	return 0
 }
@@ -619,7 +619,7 @@ type ShownSpan struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	StartKey []byte                 `protobuf:"bytes,1,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
 	EndKey   []byte                 `protobuf:"bytes,2,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"`
-	// The survivor's stamp, or 0 if all keys are lost.
+	// The survivor's applied timestamp, or 0 if all keys are lost.
 	CompleteUntil uint64 `protobuf:"fixed64,3,opt,name=complete_until,json=completeUntil,proto3" json:"complete_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -901,13 +901,13 @@ const file_internal_wire_rebuild_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\v2\".driftproof.internal.v1.DescriptorR\x05shard\x12C\n" +
 	"\bsurvivor\x18\x02 \x01(\v2'.driftproof.internal.v1.ReplicaProgressR\bsurvivor\x12!\n" +
 	"\ftenant_names\x18\x03 \x03(\tR\vtenantNames\x125\n" +
-	"\x06fences\x18\x04 \x03(\v2\x1d.driftproof.internal.v1.FenceR\x06fences\"\xc4\x02\n" +
+	"\x06fences\x18\x04 \x03(\v2\x1d.driftproof.internal.v1.FenceR\x06fences\"\xdb\x02\n" +
 	"\x0fReplicaProgress\x128\n" +
 	"\x05shard\x18\x01 \x01(\v2\".driftproof.internal.v1.DescriptorR\x05shard\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12>\n" +
 	"\n" +
-	"last_entry\x18\x03 \x01(\v2\x1f.driftproof.internal.v1.EntryIDR\tlastEntry\x12\x14\n" +
-	"\x05stamp\x18\x04 \x01(\x06R\x05stamp\x12 \n" +
+	"last_entry\x18\x03 \x01(\v2\x1f.driftproof.internal.v1.EntryIDR\tlastEntry\x12+\n" +
+	"\x11applied_timestamp\x18\x04 \x01(\x06R\x10appliedTimestamp\x12 \n" +
 	"\fhas_log_tail\x18\x05 \x01(\bR\n" +
 	"hasLogTail\x12E\n" +
 	"\flogged_shard\x18\x06 \x01(\v2\".driftproof.internal.v1.DescriptorR\vloggedShard\x12\x1f\n" +

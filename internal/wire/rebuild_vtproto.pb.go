@@ -111,7 +111,7 @@ func (m *ReplicaProgress) CloneVT() *ReplicaProgress {
 	r.Shard = m.Shard.CloneVT()
 	r.NodeId = m.NodeId
 	r.LastEntry = m.LastEntry.CloneVT()
-	r.Stamp = m.Stamp
+	r.AppliedTimestamp = m.AppliedTimestamp
 	r.HasLogTail = m.HasLogTail
 	r.LoggedShard = m.LoggedShard.CloneVT()
 	r.IsOrphaned = m.IsOrphaned
@@ -621,9 +621,9 @@ func (m *ReplicaProgress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x28
 	}
-	if m.Stamp != 0 {
+	if m.AppliedTimestamp != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Stamp))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.AppliedTimestamp))
 		i--
 		dAtA[i] = 0x21
 	}
@@ -1326,7 +1326,7 @@ func (m *ReplicaProgress) SizeVT() (n int) {
 		l = m.LastEntry.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Stamp != 0 {
+	if m.AppliedTimestamp != 0 {
 		n += 9
 	}
 	if m.HasLogTail {
@@ -2191,13 +2191,13 @@ func (m *ReplicaProgress) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 4:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Stamp", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AppliedTimestamp", wireType)
 			}
-			m.Stamp = 0
+			m.AppliedTimestamp = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Stamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.AppliedTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 5:
 			if wireType != 0 {
@@ -4307,13 +4307,13 @@ func (m *ReplicaProgress) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 4:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Stamp", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AppliedTimestamp", wireType)
 			}
-			m.Stamp = 0
+			m.AppliedTimestamp = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Stamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.AppliedTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 5:
 			if wireType != 0 {

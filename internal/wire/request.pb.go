@@ -388,8 +388,8 @@ type Request struct {
 	IsOptional   bool   `protobuf:"varint,91,opt,name=is_optional,json=isOptional,proto3" json:"is_optional,omitempty"`
 	RemoveNodeId uint64 `protobuf:"varint,23,opt,name=remove_node_id,json=removeNodeId,proto3" json:"remove_node_id,omitempty"`
 	OtherShardId uint64 `protobuf:"varint,24,opt,name=other_shard_id,json=otherShardId,proto3" json:"other_shard_id,omitempty"`
-	// With at: a follower that has applied a stamp at or above at answers instead of redirecting (T10).
-	// A leader commits such a stamp if needed, so that followers can answer the next request.
+	// With at: a follower that has applied a timestamp at or above at answers instead of redirecting (T10).
+	// A leader commits such a timestamp if needed, so that followers can answer the next request.
 	AllowFollower bool `protobuf:"varint,25,opt,name=allow_follower,json=allowFollower,proto3" json:"allow_follower,omitempty"`
 	// A later page of a history holds only versions below this timestamp.
 	HistoryBefore uint64 `protobuf:"fixed64,30,opt,name=history_before,json=historyBefore,proto3" json:"history_before,omitempty"`

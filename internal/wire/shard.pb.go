@@ -353,8 +353,8 @@ type ShardState struct {
 	AppliedIndex uint64                 `protobuf:"varint,2,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	AppliedTerm  uint64                 `protobuf:"varint,3,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
 	// The highest applied timestamp. Every later write is above it.
-	Stamp uint64 `protobuf:"fixed64,4,opt,name=stamp,proto3" json:"stamp,omitempty"`
-	// watermark <= stamp. Reads below it are refused, except at the shard's holds, which are stored apart.
+	AppliedTimestamp uint64 `protobuf:"fixed64,4,opt,name=applied_timestamp,json=appliedTimestamp,proto3" json:"applied_timestamp,omitempty"`
+	// watermark <= applied_timestamp. Reads below it are refused, except at the shard's holds, which are stored apart.
 	Watermark uint64 `protobuf:"fixed64,6,opt,name=watermark,proto3" json:"watermark,omitempty"`
 	// Set while the shard takes part in a merge.
 	Merge *Merge `protobuf:"bytes,7,opt,name=merge,proto3" json:"merge,omitempty"`
@@ -423,9 +423,9 @@ func (x *ShardState) GetAppliedTerm() uint64 {
 	return 0
 }
 
-func (x *ShardState) GetStamp() uint64 {
+func (x *ShardState) GetAppliedTimestamp() uint64 {
 	if x != nil {
-		return x.Stamp
+		return x.AppliedTimestamp
 	}
 	return 0
 }
@@ -979,8 +979,8 @@ type Command struct {
 	Sequence uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// In timestamp order.
 	Mutations []*Mutation `protobuf:"bytes,2,rep,name=mutations,proto3" json:"mutations,omitempty"`
-	// Raises ShardState.stamp: a new leader's floor, or the high-water mark.
-	Stamp uint64 `protobuf:"fixed64,3,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// Raises ShardState.applied_timestamp: a new leader's floor, or the high-water mark.
+	MinAppliedTimestamp uint64 `protobuf:"fixed64,3,opt,name=min_applied_timestamp,json=minAppliedTimestamp,proto3" json:"min_applied_timestamp,omitempty"`
 	// The ceiling that the mutations were stamped under.
 	Ceiling   uint64 `protobuf:"fixed64,4,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
 	Fence     *Fence `protobuf:"bytes,6,opt,name=fence,proto3" json:"fence,omitempty"`
@@ -1044,9 +1044,9 @@ func (x *Command) GetMutations() []*Mutation {
 	return nil
 }
 
-func (x *Command) GetStamp() uint64 {
+func (x *Command) GetMinAppliedTimestamp() uint64 {
 	if x != nil {
-		return x.Stamp
+		return x.MinAppliedTimestamp
 	}
 	return 0
 }
@@ -1134,13 +1134,13 @@ const file_internal_wire_shard_proto_rawDesc = "" +
 	"\tstart_key\x18\x03 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x04 \x01(\fR\x06endKey\x12;\n" +
 	"\breplicas\x18\x05 \x03(\v2\x1f.driftproof.internal.v1.ReplicaR\breplicas\x12&\n" +
-	"\x0fnext_replica_id\x18\x06 \x01(\x04R\rnextReplicaId\"\xf9\x03\n" +
+	"\x0fnext_replica_id\x18\x06 \x01(\x04R\rnextReplicaId\"\x90\x04\n" +
 	"\n" +
 	"ShardState\x128\n" +
 	"\x05shard\x18\x01 \x01(\v2\".driftproof.internal.v1.DescriptorR\x05shard\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12!\n" +
-	"\fapplied_term\x18\x03 \x01(\x04R\vappliedTerm\x12\x14\n" +
-	"\x05stamp\x18\x04 \x01(\x06R\x05stamp\x12\x1c\n" +
+	"\fapplied_term\x18\x03 \x01(\x04R\vappliedTerm\x12+\n" +
+	"\x11applied_timestamp\x18\x04 \x01(\x06R\x10appliedTimestamp\x12\x1c\n" +
 	"\twatermark\x18\x06 \x01(\x06R\twatermark\x123\n" +
 	"\x05merge\x18\a \x01(\v2\x1d.driftproof.internal.v1.MergeR\x05merge\x12\x19\n" +
 	"\bmin_term\x18\b \x01(\x04R\aminTerm\x127\n" +
@@ -1189,11 +1189,11 @@ const file_internal_wire_shard_proto_rawDesc = "" +
 	"request_id\x18\x06 \x01(\fR\trequestId\x12!\n" +
 	"\frecord_retry\x18\a \x01(\bR\vrecordRetry\x123\n" +
 	"\x15continues_transaction\x18\b \x01(\bR\x14continuesTransaction\x12!\n" +
-	"\fcontent_hash\x18\t \x01(\x06R\vcontentHash\"\xd5\x04\n" +
+	"\fcontent_hash\x18\t \x01(\x06R\vcontentHash\"\xf3\x04\n" +
 	"\aCommand\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12>\n" +
-	"\tmutations\x18\x02 \x03(\v2 .driftproof.internal.v1.MutationR\tmutations\x12\x14\n" +
-	"\x05stamp\x18\x03 \x01(\x06R\x05stamp\x12\x18\n" +
+	"\tmutations\x18\x02 \x03(\v2 .driftproof.internal.v1.MutationR\tmutations\x122\n" +
+	"\x15min_applied_timestamp\x18\x03 \x01(\x06R\x13minAppliedTimestamp\x12\x18\n" +
 	"\aceiling\x18\x04 \x01(\x06R\aceiling\x123\n" +
 	"\x05fence\x18\x06 \x01(\v2\x1d.driftproof.internal.v1.FenceR\x05fence\x12\x1c\n" +
 	"\twatermark\x18\a \x01(\x06R\twatermark\x12C\n" +

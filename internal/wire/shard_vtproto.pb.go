@@ -84,7 +84,7 @@ func (m *ShardState) CloneVT() *ShardState {
 	r.Shard = m.Shard.CloneVT()
 	r.AppliedIndex = m.AppliedIndex
 	r.AppliedTerm = m.AppliedTerm
-	r.Stamp = m.Stamp
+	r.AppliedTimestamp = m.AppliedTimestamp
 	r.Watermark = m.Watermark
 	r.Merge = m.Merge.CloneVT()
 	r.MinTerm = m.MinTerm
@@ -297,7 +297,7 @@ func (m *Command) CloneVT() *Command {
 	}
 	r := new(Command)
 	r.Sequence = m.Sequence
-	r.Stamp = m.Stamp
+	r.MinAppliedTimestamp = m.MinAppliedTimestamp
 	r.Ceiling = m.Ceiling
 	r.Fence = m.Fence.CloneVT()
 	r.Watermark = m.Watermark
@@ -553,9 +553,9 @@ func (m *ShardState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x31
 	}
-	if m.Stamp != 0 {
+	if m.AppliedTimestamp != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Stamp))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.AppliedTimestamp))
 		i--
 		dAtA[i] = 0x21
 	}
@@ -1138,9 +1138,9 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x21
 	}
-	if m.Stamp != 0 {
+	if m.MinAppliedTimestamp != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Stamp))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MinAppliedTimestamp))
 		i--
 		dAtA[i] = 0x19
 	}
@@ -1235,7 +1235,7 @@ func (m *ShardState) SizeVT() (n int) {
 	if m.AppliedTerm != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AppliedTerm))
 	}
-	if m.Stamp != 0 {
+	if m.AppliedTimestamp != 0 {
 		n += 9
 	}
 	if m.Watermark != 0 {
@@ -1459,7 +1459,7 @@ func (m *Command) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.Stamp != 0 {
+	if m.MinAppliedTimestamp != 0 {
 		n += 9
 	}
 	if m.Ceiling != 0 {
@@ -1945,13 +1945,13 @@ func (m *ShardState) UnmarshalVT(dAtA []byte) error {
 			}
 		case 4:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Stamp", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AppliedTimestamp", wireType)
 			}
-			m.Stamp = 0
+			m.AppliedTimestamp = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Stamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.AppliedTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 6:
 			if wireType != 1 {
@@ -3257,13 +3257,13 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 3:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Stamp", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field MinAppliedTimestamp", wireType)
 			}
-			m.Stamp = 0
+			m.MinAppliedTimestamp = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Stamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.MinAppliedTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 4:
 			if wireType != 1 {
@@ -3972,13 +3972,13 @@ func (m *ShardState) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 4:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Stamp", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AppliedTimestamp", wireType)
 			}
-			m.Stamp = 0
+			m.AppliedTimestamp = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Stamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.AppliedTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 6:
 			if wireType != 1 {
@@ -5275,13 +5275,13 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 3:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Stamp", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field MinAppliedTimestamp", wireType)
 			}
-			m.Stamp = 0
+			m.MinAppliedTimestamp = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Stamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.MinAppliedTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 4:
 			if wireType != 1 {

@@ -24,7 +24,7 @@ var applySafeguards = []safeguard{
 	},
 	{
 		name: "apply-watermark", guard: test{"internal/replica/shard", "TestInvalidCommandStopsTheNode/watermark_above_stamp"}, expected: `the node did not stop with`,
-		edits: []edit{replace("command.Watermark > stamp || ", "")},
+		edits: []edit{replace("command.Watermark > appliedTimestamp || ", "")},
 	},
 	{
 		name: "apply-frozen-shard", guard: test{"internal/replica/shard", "TestInvalidCommandStopsTheNode/write_to_frozen_shard"}, expected: `the node did not stop with`,

@@ -45,8 +45,8 @@ var ruleSafeguards = []safeguard{
 			"if timestamp := hlc.Timestamp(response.Timestamp); fresh == after || timestamp < fresh { fresh = timestamp }")},
 	},
 	{
-		name: "T10-follower-stamp", guard: inSimulation("TestLaggingFollowerAnswersNoReadAboveItsStamp"), expected: wrongRead,
-		edits: []edit{replace("at <= r.state.Stamp && ", "(at <= r.state.Stamp || !isChecksum) && ")},
+		name: "T10-follower-timestamp", guard: inSimulation("TestLaggingFollowerAnswersNoReadAboveItsAppliedTimestamp"), expected: wrongRead,
+		edits: []edit{replace("at <= r.state.AppliedTimestamp && ", "(at <= r.state.AppliedTimestamp || !isChecksum) && ")},
 	},
 	{
 		name: "T12-pending-condition", guard: inSimulation("TestConditionIncludesPendingWrites"), expected: `a condition was judged wrongly`,
@@ -74,7 +74,7 @@ var ruleSafeguards = []safeguard{
 	},
 	{
 		name: "S1-split-carries-high-water", guard: inSimulation("TestWriteIsStampedAboveAnEarlierRead/split"), expected: wrongRead,
-		edits: []edit{replace("right.State.Stamp, right.State.Watermark = d.state.Stamp,", "right.State.Watermark =")},
+		edits: []edit{replace("right.State.AppliedTimestamp, right.State.Watermark = d.state.AppliedTimestamp,", "right.State.Watermark =")},
 	},
 	{
 		name: "S1-pause-during-split", guard: inSimulation("TestReadWaitsForAPendingSplit"), expected: wrongRead,
@@ -110,7 +110,7 @@ var ruleSafeguards = []safeguard{
 	},
 	{
 		name: "S1-split-carries-watermark", guard: inSimulation("TestWatermarkSurvivesSplitAndMerge"), expected: `the watermark fell in the split`,
-		edits: []edit{replace("= d.state.Stamp, d.state.Watermark", "= d.state.Stamp, 0")},
+		edits: []edit{replace("= d.state.AppliedTimestamp, d.state.Watermark", "= d.state.AppliedTimestamp, 0")},
 	},
 	{
 		name: "S2-transfer-for-merge", guard: inSimulation("TestLeaderThatNeverHadTheRightHalfUnlocksItsShard"), expected: `still leads the left shard`,
@@ -118,7 +118,7 @@ var ruleSafeguards = []safeguard{
 	},
 	{
 		name: "S2-merge-carries-high-water", guard: inSimulation("TestMergeKeepsTheReadPromiseOfTheFasterLeader"), expected: wrongRead,
-		edits: []edit{replace(", hlc.Timestamp(right.Stamp))", ")")},
+		edits: []edit{replace(", hlc.Timestamp(right.AppliedTimestamp))", ")")},
 	},
 	{
 		name: "S2-merge-carries-fences", guard: inSimulation("TestFenceSurvivesSplitAndMerge"), expected: `the fence is missing after the merge`,
@@ -130,7 +130,7 @@ var ruleSafeguards = []safeguard{
 	},
 	{
 		name: "S2-one-sided-fence", guard: inSimulation("TestMergeRaisesAFenceThatOnlyOneShardHad"), expected: `the fence is below a write`,
-		edits: []edit{replace("Timestamp: d.state.Stamp}", "Timestamp: shared[0].Timestamp}")},
+		edits: []edit{replace("Timestamp: d.state.AppliedTimestamp}", "Timestamp: shared[0].Timestamp}")},
 	},
 	{
 		name: "S2-merge-respects-snapshots", guard: inSimulation("TestMergeRaisesNoWatermarkAboveASnapshot"), expected: `the snapshot is not readable`,

@@ -38,7 +38,7 @@ func TestFollowerAnswersWithoutLeader(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, localcluster.Config{})
 	tenant, key := f.createTenant("acme", "parcel", "old"), []byte("parcel")
-	// No entry has this timestamp, so the first read is redirected and makes the leader commit a stamp.
+	// No entry has this timestamp, so the first read is redirected and makes the leader commit a timestamp.
 	snapshot, err := tenant.CreateSnapshot(t.Context(), time.Hour)
 	require.NoError(t, err)
 	at := snapshot.Timestamp

@@ -70,7 +70,7 @@ func (r *Rebuild) addEarlierShards(plan *wire.RebuildResult) *wire.RebuildResult
 func (s *inventoryPoll) listUnrecordedShardIDs(recorded []*wire.RebuiltShard) (ids []uint64) {
 	endKeys := map[uint64][]byte{}
 	for _, shard := range recorded {
-		// The stamp of a survivor that was itself rebuilt does not cover the earlier loss.
+		// The applied timestamp of a survivor that was itself rebuilt does not cover the earlier loss.
 		if !hasRebuiltKeys(shard.Survivor.GetShard()) {
 			endKeys[shard.Shard.ShardId] = shard.Shard.EndKey
 		}

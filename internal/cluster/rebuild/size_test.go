@@ -109,7 +109,7 @@ func TestPlanOfShardsWithLongBoundsFitsAMessage(t *testing.T) {
 func TestShownPlanWithLongBoundsPermitsOnlyItsOwnLoss(t *testing.T) {
 	replicas := makeSurvivorsWithLongBounds(6)
 	members := replicas[3].Shard.Replicas
-	replicas[3].Shard.Replicas, replicas[4].Stamp = members[:1], 2
+	replicas[3].Shard.Replicas, replicas[4].AppliedTimestamp = members[:1], 2
 	attempt := newAttempt(&inventoryCaller{listReplicas: func() []*wire.ReplicaProgress { return replicas }})
 	getPlan := func() *wire.RebuildResult {
 		plan, err := attempt.Plan(t.Context())
@@ -118,9 +118,9 @@ func TestShownPlanWithLongBoundsPermitsOnlyItsOwnLoss(t *testing.T) {
 	}
 	require.NoError(t, attempt.RecordShownPlan(t.Context(), getPlan()))
 	require.NoError(t, attempt.CheckShownPlan(getPlan()))
-	replicas[4].Stamp = 1
+	replicas[4].AppliedTimestamp = 1
 	require.ErrorContains(t, attempt.CheckShownPlan(getPlan()), "may now lose more")
-	replicas[3].Shard.Replicas, replicas[4].Stamp = members, 2
+	replicas[3].Shard.Replicas, replicas[4].AppliedTimestamp = members, 2
 	require.ErrorContains(t, attempt.CheckShownPlan(getPlan()), "may now lose more")
 }
 

@@ -85,7 +85,7 @@ func (l *Leader) RaiseToFloor() bool {
 		return false
 	}
 	// safeguard: floor
-	floor := max(hlc.Timestamp(m.state.Stamp), m.binding.getVoteFloor())
+	floor := max(hlc.Timestamp(m.state.AppliedTimestamp), m.binding.getVoteFloor())
 	if conditions := m.host.Conditions(); conditions.Peers.IsFloorPremature(floor, conditions.Now) {
 		return false
 	}

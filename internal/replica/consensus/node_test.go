@@ -128,7 +128,7 @@ func (n *testNode) getLeader() *Leader {
 
 func (n *testNode) propose(command *wire.Command) {
 	n.proposedCount++
-	command.Stamp = uint64(n.getLeader().HighWater)
+	command.MinAppliedTimestamp = uint64(n.getLeader().HighWater)
 	data, err := command.MarshalVT()
 	require.NoError(n.cluster.t, err)
 	n.getLeader().Propose(data, command.NewDescriptor)
@@ -179,7 +179,7 @@ func (n *testNode) ApplyEntries(entries []*raftpb.Entry) {
 		if command.SplitMerge != nil {
 			n.state.Merge = command.SplitMerge.Merge
 		}
-		n.state.AppliedIndex, n.state.AppliedTerm, n.state.Stamp = entry.GetIndex(), entry.GetTerm(), max(n.state.Stamp, command.Stamp)
+		n.state.AppliedIndex, n.state.AppliedTerm, n.state.AppliedTimestamp = entry.GetIndex(), entry.GetTerm(), max(n.state.AppliedTimestamp, command.MinAppliedTimestamp)
 	}
 }
 

@@ -80,7 +80,7 @@ func (r *Replica) applyEntry(entry *raftpb.Entry) error {
 			return err
 		}
 	}
-	r.state.Stamp = max(r.state.Stamp, command.Stamp)
+	r.state.AppliedTimestamp = max(r.state.AppliedTimestamp, command.MinAppliedTimestamp)
 	if command.Fence != nil {
 		r.applyFence(command.Fence)
 	}
@@ -104,7 +104,7 @@ func (d *shardData) applyMutation(mutation *wire.Mutation, ceiling uint64, locat
 	if err := d.checkMutation(mutation, ceiling); err != nil {
 		return err
 	}
-	d.state.Stamp = mutation.Timestamp
+	d.state.AppliedTimestamp = mutation.Timestamp
 	d.recordGarbage(mutation.Timestamp)
 	batch, shard, tenant := d.host.Batch(), d.state.Shard.ID(), keyspace.TenantID(mutation.TenantId)
 	var request keyspace.RequestID

@@ -12,7 +12,7 @@ import (
 
 // applySplitMerge takes a step that shares no memory with its entry.
 func (r *Replica) applySplitMerge(step *wire.SplitMerge) {
-	batch, stamp := r.host.Batch(), hlc.Timestamp(r.state.Stamp)
+	batch, appliedTimestamp := r.host.Batch(), hlc.Timestamp(r.state.AppliedTimestamp)
 	previous := r.view
 	r.state.Shard, r.state.Merge = step.Shard, step.Merge
 	r.view = newView(r.state, r.holds)
@@ -24,14 +24,14 @@ func (r *Replica) applySplitMerge(step *wire.SplitMerge) {
 		r.view = previous
 	}
 	r.merge = mergeProgress{}
-	r.recordGarbage(r.state.Stamp)
+	r.recordGarbage(r.state.AppliedTimestamp)
 	switch {
 	case step.Created != nil:
 		r.applySplit(step.Created)
 		r.load.reset()
 	case step.Absorbed != nil:
 		r.absorb(previous.Span, step.Absorbed, step.AbsorbedFences, mvcc.DecodeHolds(step.AbsorbedHolds))
-		batch.MergeShard(r.state.Shard.ID(), step.Absorbed.Shard, stamp)
+		batch.MergeShard(r.state.Shard.ID(), step.Absorbed.Shard, appliedTimestamp)
 		r.state.MemberRuns = consensus.MergeMemberRuns(r.state.Shard, r.state.MemberRuns, step.Absorbed.MemberRuns)
 		r.Member.ObserveMerge()
 		r.host.AbsorbReplica(step.Absorbed.Shard)
@@ -46,13 +46,13 @@ func (r *Replica) applySplitMerge(step *wire.SplitMerge) {
 	}
 }
 
-// applySplit creates the right half, which inherits the stamp, the watermark, and the fences and holds of its span (S1).
+// applySplit creates the right half, which inherits the applied timestamp, the watermark, and the fences and holds of its span (S1).
 func (d *shardData) applySplit(created *wire.Descriptor) {
 	batch := d.host.Batch()
 	// safeguard: S1-split-carries-fences
 	right := mvcc.StoredShard{State: consensus.NewState(created), Fences: d.listFences(created.Span())}
 	// safeguard: S1-split-carries-high-water, S1-split-carries-watermark
-	right.State.Stamp, right.State.Watermark = d.state.Stamp, d.state.Watermark
+	right.State.AppliedTimestamp, right.State.Watermark = d.state.AppliedTimestamp, d.state.Watermark
 	right.State.MemberRuns = d.state.MemberRuns
 	// safeguard: S1-split-carries-holds
 	right.State.SafePointVersion, right.Holds = d.state.SafePointVersion, d.holds.SelectSpan(created.Span())
@@ -62,7 +62,7 @@ func (d *shardData) applySplit(created *wire.Descriptor) {
 	for _, fence := range right.Fences {
 		batch.PutFence(created.ID(), fence)
 	}
-	batch.SplitShard(d.state.Shard.ID(), created, hlc.Timestamp(d.state.Stamp))
+	batch.SplitShard(d.state.Shard.ID(), created, hlc.Timestamp(d.state.AppliedTimestamp))
 	d.host.CreateReplica(right)
 	d.state.SplitOffShardId = created.ShardId
 }
@@ -90,10 +90,10 @@ func (d *shardData) absorb(leftSpan keyspace.Span, right *wire.ShardState, right
 			d.putFence(fence)
 		}
 	}
-	// A fence must be above all of its tenant's writes in the shard. An unfenced side took writes up to the stamp.
+	// A fence must be above all of its tenant's writes in the shard. An unfenced side took writes up to the applied timestamp.
 	if len(shared) > 0 {
 		// safeguard: S2-one-sided-fence
-		fence := &wire.Fence{TenantId: shared[0].TenantId, Timestamp: d.state.Stamp}
+		fence := &wire.Fence{TenantId: shared[0].TenantId, Timestamp: d.state.AppliedTimestamp}
 		if len(shared) == 2 {
 			fence.Timestamp, fence.DeletedAt = max(shared[0].Timestamp, shared[1].Timestamp), max(shared[0].DeletedAt, shared[1].DeletedAt)
 			fence.CreatedAt = max(shared[0].CreatedAt, shared[1].CreatedAt)

@@ -51,7 +51,7 @@ type cacheEntry struct {
 	reservation cacheReservation
 	keyHash     uint64
 	tenant      keyspace.TenantID
-	// data is immutable: the key, and then the value that the key shows from timestamp up to the applied stamp.
+	// data is immutable: the key, and then the value that the key shows from timestamp up to the applied timestamp.
 	data              []byte
 	timestamp         hlc.Timestamp
 	keyBytes          int32

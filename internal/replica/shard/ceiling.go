@@ -28,7 +28,7 @@ type blockedCall struct {
 
 // getTimestampLimit returns the highest timestamp that every later leader is known to start above.
 func (s *stamper) getTimestampLimit() hlc.Timestamp {
-	return max(s.leader.GetCeiling(), hlc.Timestamp(s.state.Stamp))
+	return max(s.leader.GetCeiling(), hlc.Timestamp(s.state.AppliedTimestamp))
 }
 
 // getTimeUntilPlausible returns how long a client's timestamp remains too far in the future (T7).

@@ -30,7 +30,7 @@ type shardData struct {
 func newShardData(config *Config, host Host, stored mvcc.StoredShard) *shardData {
 	d := &shardData{
 		config: config, host: host, state: stored.State, holds: stored.Holds, view: newView(stored.State, stored.Holds),
-		fences: make(map[keyspace.TenantID]*wire.Fence, len(stored.Fences)), garbageUntil: hlc.Timestamp(stored.State.Stamp),
+		fences: make(map[keyspace.TenantID]*wire.Fence, len(stored.Fences)), garbageUntil: hlc.Timestamp(stored.State.AppliedTimestamp),
 	}
 	for _, fence := range stored.Fences {
 		d.recordFence(fence)

@@ -61,9 +61,9 @@ func (d *shardData) replaceHolds(holds mvcc.Holds, span keyspace.Span) {
 	holds = holds.Filter(func(hold mvcc.Hold) bool { return canTakeHold(hold, span, watermark, d.holds) })
 	batch.AddHolds(shard, holds.Subtract(d.holds))
 	if released := d.holds.Subtract(holds); len(released) > 0 {
-		stamp := max(hlc.Timestamp(d.state.Stamp), watermark+1)
-		batch.ReleaseHolds(shard, released, stamp)
-		d.recordGarbage(uint64(stamp))
+		appliedTimestamp := max(hlc.Timestamp(d.state.AppliedTimestamp), watermark+1)
+		batch.ReleaseHolds(shard, released, appliedTimestamp)
+		d.recordGarbage(uint64(appliedTimestamp))
 	}
 	d.holds = holds
 	d.view.holds.Store(&holds)

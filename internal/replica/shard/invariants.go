@@ -22,7 +22,7 @@ func checkCommand(command *wire.Command, isConfChange bool, state *wire.ShardSta
 	if command.SplitMerge != nil {
 		next = command.SplitMerge.Shard
 	}
-	switch stamp := max(state.Stamp, command.Stamp); {
+	switch appliedTimestamp := max(state.AppliedTimestamp, command.MinAppliedTimestamp); {
 	case (command.Fence != nil && hasUnknownFields(command.Fence)) || (next != nil && (hasUnknownFields(command.SplitMerge) || hasUnknownFields(next))):
 		return errors.New("the command's fence, reshape or descriptor has a field that this build does not know")
 		// safeguard: apply-unknown-field
@@ -31,8 +31,8 @@ func checkCommand(command *wire.Command, isConfChange bool, state *wire.ShardSta
 	case isConfChange != (command.NewDescriptor != nil):
 		return errors.New("the entry's type and its command disagree on whether the members change")
 		// safeguard: apply-watermark
-	case command.Watermark > stamp || command.Fence.GetTimestamp() > stamp:
-		return fmt.Errorf("watermark %d or fence timestamp %d is above the stamp %d (G2, N2)", command.Watermark, command.Fence.GetTimestamp(), stamp)
+	case command.Watermark > appliedTimestamp || command.Fence.GetTimestamp() > appliedTimestamp:
+		return fmt.Errorf("watermark %d or fence timestamp %d is above the stamp %d (G2, N2)", command.Watermark, command.Fence.GetTimestamp(), appliedTimestamp)
 		// safeguard: apply-frozen-shard
 	case state.Merge.IsFrozen() && (len(command.Mutations) > 0 || command.Fence != nil):
 		return errors.New("the command writes to a frozen shard (S2)")
@@ -49,14 +49,14 @@ func checkCommand(command *wire.Command, isConfChange bool, state *wire.ShardSta
 
 // checkMutation requires that the state includes the earlier mutations of the command.
 func (d *shardData) checkMutation(mutation *wire.Mutation, ceiling uint64) error {
-	tenant, stamp := keyspace.TenantID(mutation.TenantId), d.state.Stamp
-	switch isOrdered := mutation.Timestamp > stamp || (mutation.ContinuesTransaction && mutation.Timestamp == stamp); {
+	tenant, appliedTimestamp := keyspace.TenantID(mutation.TenantId), d.state.AppliedTimestamp
+	switch isOrdered := mutation.Timestamp > appliedTimestamp || (mutation.ContinuesTransaction && mutation.Timestamp == appliedTimestamp); {
 	// safeguard: apply-unknown-kind
 	case mutation.Kind < wire.MutationKind_MUTATION_KIND_PUT || mutation.Kind > wire.MutationKind_MUTATION_KIND_BATCH_RESULT || hasUnknownFields(mutation):
 		return fmt.Errorf("a mutation of kind %d has a kind or a field that this build does not know", mutation.Kind)
 		// safeguard: apply-timestamp-order, ceiling-check
 	case !isOrdered || mutation.Timestamp > ceiling:
-		return fmt.Errorf("timestamp %d is not above the applied stamp %d and at most the ceiling %d", mutation.Timestamp, stamp, ceiling)
+		return fmt.Errorf("timestamp %d is not above the applied stamp %d and at most the ceiling %d", mutation.Timestamp, appliedTimestamp, ceiling)
 		// safeguard: apply-span
 	case !d.view.Span.Contains(tenant, mutation.Key):
 		return fmt.Errorf("the write at timestamp %d is outside the shard's span (S1)", mutation.Timestamp)

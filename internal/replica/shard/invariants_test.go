@@ -40,7 +40,7 @@ func openTestEngine(t *testing.T) *mvcc.Engine {
 }
 
 func TestInvalidCommandStopsTheNode(t *testing.T) {
-	const tenant, generation, stamp, ceiling = 5, 3, 100, 200
+	const tenant, generation, appliedTimestamp, ceiling = 5, 3, 100, 200
 	// input is a valid put until a test case modifies it.
 	type input struct {
 		replica  *Replica
@@ -57,14 +57,14 @@ func TestInvalidCommandStopsTheNode(t *testing.T) {
 	}{
 		"valid":                      {func(input) {}, ""},
 		"at_ceiling":                 {func(in input) { in.mutation.Timestamp = ceiling }, ""},
-		"continued_transaction":      {func(in input) { in.mutation.Timestamp, in.mutation.ContinuesTransaction = stamp, true }, ""},
+		"continued_transaction":      {func(in input) { in.mutation.Timestamp, in.mutation.ContinuesTransaction = appliedTimestamp, true }, ""},
 		"unknown_kind":               {func(in input) { in.mutation.Kind = wire.MutationKind(len(wire.MutationKind_name)) }, "this build does not know"},
 		"negative_kind":              {func(in input) { in.mutation.Kind = -1 }, "this build does not know"},
 		"unknown_mutation_field":     {func(in input) { addUnknownField(in.mutation) }, "this build does not know"},
 		"unknown_command_field":      {func(in input) { addUnknownField(in.command) }, "this build does not know"},
 		"unknown_fence_field":        {func(in input) { in.command.Fence = &wire.Fence{}; addUnknownField(in.command.Fence) }, "this build does not know"},
 		"unknown_split_merge_field":  {func(in input) { setSplitMerge(in, 2, generation+1); addUnknownField(in.command.SplitMerge) }, "this build does not know"},
-		"repeated_timestamp":         {func(in input) { in.mutation.Timestamp = stamp }, "timestamp 100 is not above"},
+		"repeated_timestamp":         {func(in input) { in.mutation.Timestamp = appliedTimestamp }, "timestamp 100 is not above"},
 		"unordered_mutations":        {func(in input) { in.command.Mutations = append(in.command.Mutations, in.mutation) }, "applied stamp 101"},
 		"above_ceiling":              {func(in input) { in.mutation.Timestamp = ceiling + 1 }, "at most the ceiling 200"},
 		"outside_span":               {func(in input) { in.mutation.TenantId++ }, "outside the shard's span"},
@@ -88,10 +88,10 @@ func TestInvalidCommandStopsTheNode(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			span, host := keyspace.TenantSpan(tenant), &applyHost{batch: engine.NewBatch()}
 			state := &wire.ShardState{
-				Shard: &wire.Descriptor{ShardId: 2, Generation: generation, StartKey: span.Start, EndKey: span.End}, Stamp: stamp,
+				Shard: &wire.Descriptor{ShardId: 2, Generation: generation, StartKey: span.Start, EndKey: span.End}, AppliedTimestamp: appliedTimestamp,
 			}
 			replica := &Replica{Member: &consensus.Member{}, log: &raftlog.Group{}, shardData: newShardData(nil, host, mvcc.StoredShard{State: state})}
-			mutation := &wire.Mutation{Kind: wire.MutationKind_MUTATION_KIND_PUT, TenantId: tenant, Key: []byte("key"), Timestamp: stamp + 1}
+			mutation := &wire.Mutation{Kind: wire.MutationKind_MUTATION_KIND_PUT, TenantId: tenant, Key: []byte("key"), Timestamp: appliedTimestamp + 1}
 			command := &wire.Command{Generation: generation, Ceiling: ceiling, Mutations: []*wire.Mutation{mutation}}
 			test.modify(input{replica, command, mutation})
 			data, err := command.MarshalVT()

@@ -126,7 +126,7 @@ func (p *pipeline) findPendingFence(tenant keyspace.TenantID) *proposal {
 // propose appends p to the log. The entry records highWater, which lets any replica that applies it read up to there.
 func (l *leadership) propose(p *proposal) {
 	l.lastSequence++
-	p.command.Sequence, p.command.Stamp = l.lastSequence, uint64(l.HighWater)
+	p.command.Sequence, p.command.MinAppliedTimestamp = l.lastSequence, uint64(l.HighWater)
 	l.proposals = append(l.proposals, p)
 	if p.changesDescriptor() || len(p.reads) > 0 {
 		l.AnnounceCommits()

@@ -136,7 +136,7 @@ func (d *shardData) newRead(call *Call, timestamp hlc.Timestamp) Read {
 // result, or nil. It may lower a current read's timestamp to avoid the wait.
 func (r *Replica) findAwaitedProposal(read *Read) *proposal {
 	l, request := r.leader, read.Call.Request
-	if len(l.proposals) == 0 || read.Timestamp <= hlc.Timestamp(r.state.Stamp) {
+	if len(l.proposals) == 0 || read.Timestamp <= hlc.Timestamp(r.state.AppliedTimestamp) {
 		return nil
 	}
 	switch request.Operation {
@@ -167,7 +167,7 @@ func isReplicaRead(request *wire.Request) bool {
 	return request.Operation == wire.Operation_OPERATION_CHECKSUM || (request.AllowFollower && request.At != 0 && isRead(request.Operation))
 }
 
-// submitReplicaRead serves a read that any replica can answer once it has applied a stamp at or above it (T10).
+// submitReplicaRead serves a read that any replica can answer once it has applied a timestamp at or above it (T10).
 func (r *Replica) submitReplicaRead(call *Call) {
 	read := r.newRead(call, hlc.Timestamp(call.Request.At))
 	isChecksum := call.Request.Operation == wire.Operation_OPERATION_CHECKSUM
@@ -184,8 +184,8 @@ func (r *Replica) submitReplicaRead(call *Call) {
 		}
 	}
 	switch at := call.Request.At; {
-	// safeguard: T10-follower-stamp, S2-frozen-follower
-	case at <= r.state.Stamp && !r.view.IsFrozen && knowsWatermark:
+	// safeguard: T10-follower-timestamp, S2-frozen-follower
+	case at <= r.state.AppliedTimestamp && !r.view.IsFrozen && knowsWatermark:
 		r.startRead(read)
 	case r.leader != nil:
 		r.leader.writes = append(r.leader.writes, call)
@@ -195,7 +195,7 @@ func (r *Replica) submitReplicaRead(call *Call) {
 		r.parked = append(r.parked, call)
 	default:
 		call.Finish(wire.Refusef(wire.Code_CODE_UNAVAILABLE,
-			"the replica of shard %d on node %d has applied timestamp %d, which is below %d", r.state.Shard.ShardId, r.config.Node, r.state.Stamp, at))
+			"the replica of shard %d on node %d has applied timestamp %d, which is below %d", r.state.Shard.ShardId, r.config.Node, r.state.AppliedTimestamp, at))
 	}
 }
 
@@ -243,8 +243,8 @@ func (r *Replica) startCachedGet(read Read) {
 		read.Call.Finish(read.describeVersion(version))
 		return
 	}
-	// Only a read at or above the applied stamp is sure to see the newest version.
-	if read.Timestamp >= hlc.Timestamp(r.state.Stamp) {
+	// Only a read at or above the applied timestamp is sure to see the newest version.
+	if read.Timestamp >= hlc.Timestamp(r.state.AppliedTimestamp) {
 		read.cache, read.reservation = cache, cache.reserve(owner, hashKey(tenant, key), tenant, key)
 	}
 	r.host.StartRead(read)

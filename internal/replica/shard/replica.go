@@ -22,7 +22,7 @@ type Replica struct {
 	merge   mergeProgress
 	load    load
 	cleanup cleanup
-	// parked holds calls that wait for a leader or for a stamp.
+	// parked holds calls that wait for a leader or for a timestamp.
 	parked []*Call
 
 	status atomic.Pointer[Status]

@@ -72,7 +72,7 @@ func (r *Replica) evaluate(call *Call, p *proposal, spaceCode wire.Code) error {
 		r.evaluateDescriptorChange(call, p)
 		return nil
 	case isReplicaRead(request):
-		// The entry's stamp lets followers answer the next read at this timestamp.
+		// The entry's timestamp lets followers answer the next read at this timestamp.
 		if at := hlc.Timestamp(request.At); l.stamper.acquire(call, at, at) {
 			p.reads = append(p.reads, r.newRead(call, at))
 		}

@@ -36,12 +36,12 @@ func (s *Store) ListProgress() (*wire.ReplicaInventory, error) {
 	claims := s.claims.listOverlapping(keyspace.FullSpan())
 	// A span is an orphaned span before its claim ends, so this order misses none.
 	for _, orphan := range s.orphanedSpans.list() {
-		inventory.Floor, inventory.Replicas = max(inventory.Floor, orphan.Stamp+1), append(inventory.Replicas, orphan)
+		inventory.Floor, inventory.Replicas = max(inventory.Floor, orphan.AppliedTimestamp+1), append(inventory.Replicas, orphan)
 	}
 	for _, owned := range claims {
 		if err := s.runForReplica(owned.descriptor, func(_ *worker, slot *slot) error {
 			progress := s.describeProgress(slot)
-			inventory.Floor, inventory.Replicas = max(inventory.Floor, progress.Stamp+1), append(inventory.Replicas, progress)
+			inventory.Floor, inventory.Replicas = max(inventory.Floor, progress.AppliedTimestamp+1), append(inventory.Replicas, progress)
 			// No other node can confirm an only voter that has rebooted (R2).
 			if member := slot.replica.Member; slices.Contains(member.GetStatus().Recovery.GetAwaitedNodes(), s.config.Node) {
 				// safeguard: S8-rebooted-only-voter
@@ -67,7 +67,7 @@ func HasHadLeader(progress *wire.ReplicaProgress) bool {
 func (s *Store) describeProgress(slot *slot) *wire.ReplicaProgress {
 	state := slot.replica.State()
 	progress := &wire.ReplicaProgress{
-		Shard: state.Shard, NodeId: uint64(s.config.Node), Stamp: state.Stamp, LastEntry: &wire.EntryID{Index: state.AppliedIndex, Term: state.AppliedTerm},
+		Shard: state.Shard, NodeId: uint64(s.config.Node), AppliedTimestamp: state.AppliedTimestamp, LastEntry: &wire.EntryID{Index: state.AppliedIndex, Term: state.AppliedTerm},
 	}
 	last, followsUnprovenSplit := progress.LastEntry, false
 	for last.Index < consensus.GetLastEntry(slot.log).Index {
@@ -114,7 +114,7 @@ func (s *Store) ReplaceSurvivor(survivor *wire.Descriptor, replacement *wire.Reb
 	for _, rebuilt := range replacement.Shards {
 		state := consensus.NewState(rebuilt.Shard)
 		// safeguard: S8-watermark
-		state.Stamp, state.Watermark = replacement.Floor, replacement.Floor
+		state.AppliedTimestamp, state.Watermark = replacement.Floor, replacement.Floor
 		for _, fence := range rebuilt.Fences {
 			fence.Timestamp = replacement.Floor
 		}
@@ -163,7 +163,7 @@ func (s *Store) writeRebuiltShards(survivor *wire.Descriptor, created []mvcc.Sto
 				batch.PurgeTenant(stored.State.Shard.Span(), keyspace.TenantID(fence.TenantId))
 			}
 		}
-		batch.SplitShard(keyspace.ShardID(survivor.GetShardId()), stored.State.Shard, hlc.Timestamp(stored.State.Stamp))
+		batch.SplitShard(keyspace.ShardID(survivor.GetShardId()), stored.State.Shard, hlc.Timestamp(stored.State.AppliedTimestamp))
 	}
 	if survivor == nil {
 		return errors.Join(batch.Commit(), engine.Flush(), s.trimOrphanedSpans(created[0].State.Shard.Span()))

@@ -78,7 +78,7 @@ func (s *Sweep) sweepEntry(iterator *pebble.Iterator, walk *versionWalk) error {
 }
 
 // rescanHeldKeys is rescanRange for the keys that a range of the held index names. It consumes their index entries.
-func (s *Sweep) rescanHeldKeys(iterator *pebble.Iterator, keys keyRange, stamp hlc.Timestamp) (resumeKey []byte, err error) {
+func (s *Sweep) rescanHeldKeys(iterator *pebble.Iterator, keys keyRange, appliedTimestamp hlc.Timestamp) (resumeKey []byte, err error) {
 	var seekKeys [][]byte
 	iterator.SetBounds(keys.start, keys.end)
 	for entryCount, isValid := 0, iterator.First(); isValid; entryCount++ {
@@ -93,7 +93,7 @@ func (s *Sweep) rescanHeldKeys(iterator *pebble.Iterator, keys keyRange, stamp h
 			isValid = iterator.SeekGE(makeHeldKey(s.shard, timestamp, makeSpanRange(tagVersion, keyspace.TenantSpan(tenant)).end))
 			continue
 		}
-		seekKeys = append(seekKeys, appendSeekSuffix(bytes.Clone(prefix), stamp))
+		seekKeys = append(seekKeys, appendSeekSuffix(bytes.Clone(prefix), appliedTimestamp))
 		if err := s.consumeIndexEntry(iterator); err != nil {
 			return nil, err
 		}

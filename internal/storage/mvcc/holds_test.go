@@ -30,10 +30,10 @@ func TestSelectSpanReturnsTheOverlappingHolds(t *testing.T) {
 
 func TestHoldThroughTenOverwritesCostsOneCopyOfItsTenant(t *testing.T) {
 	t.Parallel()
-	const keyCount, neighbour, held, stamp = 3 * maxSweepWrites, testTenant + 1, 1, 12
+	const keyCount, neighbour, held, appliedTimestamp = 3 * maxSweepWrites, testTenant + 1, 1, 12
 	f, span := newFixture(t, Options{}), keyspace.FullSpan()
 	holds, value := Holds{{testTenant, held}}, make([]byte, 100)
-	for timestamp := hlc.Timestamp(held); timestamp < stamp; timestamp++ {
+	for timestamp := hlc.Timestamp(held); timestamp < appliedTimestamp; timestamp++ {
 		f.write(func(batch *Batch) {
 			for index := range 2 * keyCount {
 				batch.PutVersion(testShard, testTenant+keyspace.TenantID(index%2), fmt.Append(nil, index),
@@ -44,8 +44,8 @@ func TestHoldThroughTenOverwritesCostsOneCopyOfItsTenant(t *testing.T) {
 	}
 	require.Equal(t, 2*keyCount, f.countKeys(makeSpanRange(tagVersion, keyspace.TenantSpan(testTenant))))
 	require.Equal(t, keyCount, f.countKeys(makeSpanRange(tagVersion, keyspace.TenantSpan(neighbour))))
-	f.write(func(batch *Batch) { batch.ReleaseHolds(testShard, holds, stamp) })
-	require.Equal(t, keyCount, f.sweepAll(testShard, span, stamp))
+	f.write(func(batch *Batch) { batch.ReleaseHolds(testShard, holds, appliedTimestamp) })
+	require.Equal(t, keyCount, f.sweepAll(testShard, span, appliedTimestamp))
 	require.Zero(t, f.countKeys(makeTagRange(tagHeld)))
 }
 
@@ -85,24 +85,24 @@ func TestVersionOfTwoHoldsWithOneTimestampGoesWithTheSecond(t *testing.T) {
 
 func TestRescanKeepsTheTombstoneOfAVersionThatAnEarlierStepKept(t *testing.T) {
 	t.Parallel()
-	const rightShard, stamp = testShard + 1, 2*maxRescanEntries + 100
+	const rightShard, appliedTimestamp = testShard + 1, 2*maxRescanEntries + 100
 	f, span := newFixture(t, Options{}), keyspace.TenantSpan(testTenant)
 	// The second hold sees the first version of the second step.
-	holds := MakeHolds([]Hold{{testTenant, stamp - 1}, {testTenant, stamp - maxRescanEntries - 1}})
+	holds := MakeHolds([]Hold{{testTenant, appliedTimestamp - 1}, {testTenant, appliedTimestamp - maxRescanEntries - 1}})
 	f.write(func(batch *Batch) {
-		for timestamp := hlc.Timestamp(1); timestamp < stamp; timestamp++ {
+		for timestamp := hlc.Timestamp(1); timestamp < appliedTimestamp; timestamp++ {
 			putVersion(batch, "hot", timestamp, []byte(timestamp.String()))
 		}
-		putVersion(batch, "hot", stamp, nil)
-		batch.SplitShard(testShard, makeState(rightShard, span, 0).Shard, stamp)
+		putVersion(batch, "hot", appliedTimestamp, nil)
+		batch.SplitShard(testShard, makeState(rightShard, span, 0).Shard, appliedTimestamp)
 	})
-	require.Equal(t, stamp-3, f.sweepAll(rightShard, span, stamp, holds...), "two values and the tombstone must remain")
-	require.Nil(t, f.get("hot", stamp))
+	require.Equal(t, appliedTimestamp-3, f.sweepAll(rightShard, span, appliedTimestamp, holds...), "two values and the tombstone must remain")
+	require.Nil(t, f.get("hot", appliedTimestamp))
 	for _, hold := range holds {
 		require.Equal(t, hold.Timestamp.String(), string(f.get("hot", hold.Timestamp)))
 	}
-	f.write(func(batch *Batch) { batch.ReleaseHolds(rightShard, holds, stamp+1) })
-	require.Equal(t, 3, f.sweepAll(rightShard, span, stamp+1))
+	f.write(func(batch *Batch) { batch.ReleaseHolds(rightShard, holds, appliedTimestamp+1) })
+	require.Equal(t, 3, f.sweepAll(rightShard, span, appliedTimestamp+1))
 }
 
 func (f *fixture) revisitAll(revisit *Revisit, watermark hlc.Timestamp, holds ...Hold) (removedCount, stepCount int) {

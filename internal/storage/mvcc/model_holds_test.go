@@ -21,10 +21,10 @@ func (m *modelMachine) changeHolds(t *rapid.T) {
 	node.replaceHolds(shard, MakeHolds(next), m.clock)
 }
 
-func (n *modelNode) replaceHolds(shard int, holds Holds, stamp hlc.Timestamp) {
+func (n *modelNode) replaceHolds(shard int, holds Holds, appliedTimestamp hlc.Timestamp) {
 	n.write(func(batch *Batch) {
 		batch.AddHolds(keyspace.ShardID(shard), holds)
-		batch.ReleaseHolds(keyspace.ShardID(shard), n.current[shard].holds.Subtract(holds), stamp)
+		batch.ReleaseHolds(keyspace.ShardID(shard), n.current[shard].holds.Subtract(holds), appliedTimestamp)
 	})
 	n.current[shard].holds = holds
 }

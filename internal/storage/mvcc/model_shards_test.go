@@ -30,7 +30,7 @@ func (m *modelMachine) splitOrMerge(t *rapid.T) {
 	}
 }
 
-func (n *modelNode) split(batch *Batch, boundary keyspace.Key, stamp hlc.Timestamp) {
+func (n *modelNode) split(batch *Batch, boundary keyspace.Key, appliedTimestamp hlc.Timestamp) {
 	n.current[1] = n.current[0]
 	n.current[0].span.End, n.current[1].span.Start = boundary, boundary
 	for shard := range n.current {
@@ -39,18 +39,18 @@ func (n *modelNode) split(batch *Batch, boundary keyspace.Key, stamp hlc.Timesta
 		n.putState(batch, shard)
 	}
 	batch.AddHolds(1, n.current[1].holds)
-	batch.SplitShard(0, makeState(1, n.current[1].span, 0).Shard, stamp)
+	batch.SplitShard(0, makeState(1, n.current[1].span, 0).Shard, appliedTimestamp)
 }
 
-func (n *modelNode) merge(batch *Batch, stamp hlc.Timestamp) {
+func (n *modelNode) merge(batch *Batch, appliedTimestamp hlc.Timestamp) {
 	left, right := &n.current[0], n.current[1]
 	released := left.holds.Subtract(right.holds)
 	left.holds = left.holds.Subtract(released)
-	batch.ReleaseHolds(0, released, stamp)
+	batch.ReleaseHolds(0, released, appliedTimestamp)
 	left.span.End, left.writes, left.watermark = nil, slices.Concat(left.writes, right.writes), max(left.watermark, right.watermark)
 	n.current[1] = modelShard{}
 	n.putState(batch, 0)
-	batch.MergeShard(0, makeState(1, right.span, 0).Shard, stamp)
+	batch.MergeShard(0, makeState(1, right.span, 0).Shard, appliedTimestamp)
 }
 
 func (n *modelNode) removeRightShard(span keyspace.Span) {

@@ -290,11 +290,11 @@ func (m *modelMachine) check(t *rapid.T) {
 }
 
 // checkNoGarbageRemains releases all holds and sweeps everything, after which only the live values may be stored.
-func (n *modelNode) checkNoGarbageRemains(stamp hlc.Timestamp) {
+func (n *modelNode) checkNoGarbageRemains(appliedTimestamp hlc.Timestamp) {
 	var liveCount int
 	for shard, state := range n.listShards() {
-		n.sweepAll(keyspace.ShardID(shard), state.span, stamp-1, state.holds...)
-		n.replaceHolds(shard, nil, stamp)
+		n.sweepAll(keyspace.ShardID(shard), state.span, appliedTimestamp-1, state.holds...)
+		n.replaceHolds(shard, nil, appliedTimestamp)
 		n.sweepAll(keyspace.ShardID(shard), state.span, hlc.Max)
 		require.Zero(n.t, n.EstimateUnsweptWrites(keyspace.ShardID(shard)))
 		for _, tenant := range modelTenants {

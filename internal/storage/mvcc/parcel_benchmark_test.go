@@ -145,7 +145,7 @@ func (l *parcelLoad) commitWrites() {
 			shard := getParcelShard(write.tenant)
 			batch.PutLoggedVersion(shard, write.tenant, l.makeKey(write.number), write.version, keyspace.RequestID(write.entry.Data), location)
 			if index+1 == len(l.pending) || getParcelShard(l.pending[index+1].tenant) != shard {
-				l.states[shard].AppliedIndex, l.states[shard].Stamp = uint64(l.clock), uint64(l.clock)
+				l.states[shard].AppliedIndex, l.states[shard].AppliedTimestamp = uint64(l.clock), uint64(l.clock)
 				batch.PutState(l.states[shard])
 			}
 		}

@@ -14,33 +14,33 @@ import (
 // maxRescanEntries bounds the stored entries that one step of a rescan visits.
 const maxRescanEntries = 2048
 
-// SplitShard makes right responsible for the garbage in its span. stamp must be at or above the
+// SplitShard makes right responsible for the garbage in its span. appliedTimestamp must be at or above the
 // timestamps of all earlier writes there. The left shard's sweeps skip the keys that it has lost.
-func (b *Batch) SplitShard(_ keyspace.ShardID, right *wire.Descriptor, stamp hlc.Timestamp) {
-	b.garbage.addRescan(right.ID(), right.Span(), stamp)
+func (b *Batch) SplitShard(_ keyspace.ShardID, right *wire.Descriptor, appliedTimestamp hlc.Timestamp) {
+	b.garbage.addRescan(right.ID(), right.Span(), appliedTimestamp)
 }
 
-// MergeShard makes left responsible for the garbage in right's span. stamp must be at or above the
+// MergeShard makes left responsible for the garbage in right's span. appliedTimestamp must be at or above the
 // timestamps of all earlier writes there. DestroyShard removes right's own garbage index.
-func (b *Batch) MergeShard(left keyspace.ShardID, right *wire.Descriptor, stamp hlc.Timestamp) {
-	b.garbage.addRescan(left, right.Span(), stamp)
+func (b *Batch) MergeShard(left keyspace.ShardID, right *wire.Descriptor, appliedTimestamp hlc.Timestamp) {
+	b.garbage.addRescan(left, right.Span(), appliedTimestamp)
 }
 
-// addRescan queues records that stand for all writes in span at or below stamp.
-func (g *garbageBuilder) addRescan(shard keyspace.ShardID, span keyspace.Span, stamp hlc.Timestamp) {
+// addRescan queues records that stand for all writes in span at or below appliedTimestamp.
+func (g *garbageBuilder) addRescan(shard keyspace.ShardID, span keyspace.Span, appliedTimestamp hlc.Timestamp) {
 	for _, keys := range makeDataRanges(span) {
-		g.addRange(shard, keys, stamp)
+		g.addRange(shard, keys, appliedTimestamp)
 	}
 }
 
-func (g *garbageBuilder) addRange(shard keyspace.ShardID, keys keyRange, stamp hlc.Timestamp) {
+func (g *garbageBuilder) addRange(shard keyspace.ShardID, keys keyRange, appliedTimestamp hlc.Timestamp) {
 	start := len(g.values)
-	g.values = appendRescanRecord(g.values, keys, stamp)
+	g.values = appendRescanRecord(g.values, keys, appliedTimestamp)
 	g.records = append(g.records, pendingRecord{shard: shard, start: start, end: len(g.values), writeCount: 1, isRescan: true})
 }
 
-func appendRescanRecord(buffer []byte, keys keyRange, stamp hlc.Timestamp) []byte {
-	buffer = append(binary.BigEndian.AppendUint64(buffer, uint64(stamp)), rescanMarker)
+func appendRescanRecord(buffer []byte, keys keyRange, appliedTimestamp hlc.Timestamp) []byte {
+	buffer = append(binary.BigEndian.AppendUint64(buffer, uint64(appliedTimestamp)), rescanMarker)
 	return appendField(appendField(buffer, keys.start), keys.end)
 }
 
@@ -64,9 +64,9 @@ func (s *Sweep) planRescan(iterator *pebble.Iterator, record garbageRecord) erro
 	return s.indexUpdates.getOpenBatch(s.engine.db).Delete(recordKey, nil)
 }
 
-// rescanRange deletes the entries in keys that no read at a hold, or at or above stamp, needs. It returns the key
+// rescanRange deletes the entries in keys that no read at a hold, or at or above appliedTimestamp, needs. It returns the key
 // at which the next step starts, which may be among the versions of one user key, or nil at the end.
-func (s *Sweep) rescanRange(iterator *pebble.Iterator, keys keyRange, stamp hlc.Timestamp) ([]byte, error) {
+func (s *Sweep) rescanRange(iterator *pebble.Iterator, keys keyRange, appliedTimestamp hlc.Timestamp) ([]byte, error) {
 	iterator.SetBounds(getPrefix(keys.start), keys.end)
 	var newest []byte
 	visitCount := 0
@@ -76,8 +76,8 @@ func (s *Sweep) rescanRange(iterator *pebble.Iterator, keys keyRange, stamp hlc.
 		if visitCount >= maxRescanEntries {
 			return bytes.Clone(prefix), nil
 		}
-		if decodeSuffix(iterator.Key()).timestamp > stamp {
-			iterator.SeekGE(appendSeekSuffix(bytes.Clone(prefix), stamp))
+		if decodeSuffix(iterator.Key()).timestamp > appliedTimestamp {
+			iterator.SeekGE(appendSeekSuffix(bytes.Clone(prefix), appliedTimestamp))
 			continue
 		}
 		newest = append(newest[:0], iterator.Key()...)

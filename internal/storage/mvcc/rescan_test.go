@@ -13,7 +13,7 @@ import (
 func TestRescanResumesAfterRestartAndRemovesTombstoneLast(t *testing.T) {
 	t.Parallel()
 	const rightShard, entryCount = testShard + 1, 2*maxRescanEntries + 100
-	const stamp = entryCount + 1
+	const appliedTimestamp = entryCount + 1
 	f := newFixture(t, Options{ManualFlush: true})
 	span := keyspace.TenantSpan(testTenant)
 	f.write(func(batch *Batch) {
@@ -21,18 +21,18 @@ func TestRescanResumesAfterRestartAndRemovesTombstoneLast(t *testing.T) {
 			putVersion(batch, "hot", timestamp+1, []byte("old"))
 			putVersion(batch, fmt.Sprint("key", timestamp), timestamp+1, []byte("live"))
 		}
-		putVersion(batch, "hot", stamp, nil)
-		batch.SplitShard(testShard, makeState(rightShard, span, 0).Shard, stamp)
+		putVersion(batch, "hot", appliedTimestamp, nil)
+		batch.SplitShard(testShard, makeState(rightShard, span, 0).Shard, appliedTimestamp)
 	})
-	require.Zero(t, f.sweepAll(rightShard, span, stamp-1))
+	require.Zero(t, f.sweepAll(rightShard, span, appliedTimestamp-1))
 	var removedCount int
 	for f.EstimateUnsweptWrites(rightShard) > 0 {
-		sweep, err := f.PlanSweep(rightShard, span, stamp, nil)
+		sweep, err := f.PlanSweep(rightShard, span, appliedTimestamp, nil)
 		require.NoError(t, err)
 		stepCount := f.commitSweep(sweep)
 		require.LessOrEqual(t, stepCount, maxRescanEntries+1)
 		removedCount += stepCount
-		require.Nil(t, f.get("hot", stamp), "a deleted value reappeared")
+		require.Nil(t, f.get("hot", appliedTimestamp), "a deleted value reappeared")
 		f.restart()
 	}
 	require.Equal(t, entryCount+1, removedCount)

@@ -26,14 +26,14 @@ func (f *fixture) putAndDeleteKeys(keyCount int) {
 	}
 }
 
-func TestStampSurvivesSweepOfLastWriteAndPowerLoss(t *testing.T) {
+func TestAppliedTimestampSurvivesSweepOfLastWriteAndPowerLoss(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, Options{})
 	f.put("key", 10, testValue)
 	f.write(func(batch *Batch) {
 		putVersion(batch, "key", 20, nil)
 		state := makeState(testShard, keyspace.FullSpan(), 2)
-		state.Stamp = 20
+		state.AppliedTimestamp = 20
 		batch.PutState(state)
 	})
 	require.Equal(t, 2, f.sweepAll(testShard, keyspace.FullSpan(), 20))
@@ -43,7 +43,7 @@ func TestStampSurvivesSweepOfLastWriteAndPowerLoss(t *testing.T) {
 	require.Zero(t, f.countKeys(makeTagRange(tagVersion)))
 	shards, err := f.LoadShards()
 	require.NoError(t, err)
-	require.EqualValues(t, 20, shards[0].State.Stamp)
+	require.EqualValues(t, 20, shards[0].State.AppliedTimestamp)
 }
 
 func TestSweepKeepsWritesMadeAfterPlanning(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// clockStep is long enough that every stamp seems to be from after a restore.
+// clockStep is long enough that every timestamp seems to be from after a restore.
 const clockStep = 20 * time.Second
 
 func TestCopiedDiskWaitsForItsVotersWhenAllClocksStepBack(t *testing.T) {

@@ -90,7 +90,7 @@ func TestConditionIncludesPendingWrites(t *testing.T) {
 	})
 }
 
-func TestLaggingFollowerAnswersNoReadAboveItsStamp(t *testing.T) {
+func TestLaggingFollowerAnswersNoReadAboveItsAppliedTimestamp(t *testing.T) {
 	runScenario(t, slowMaintenanceConfig, func(c *Cluster) {
 		client, tenant, leader := createTenantWithKey(c)
 		follower := listOthers(c, leader)[0]

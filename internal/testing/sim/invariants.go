@@ -152,7 +152,7 @@ func (c *Cluster) checkCeiling(server *instance, descriptor *wire.Descriptor, re
 	}
 	shards, err := server.components.Engine.LoadShards()
 	if err != nil || !isReadRequest(request) || !slices.ContainsFunc(shards, func(stored mvcc.StoredShard) bool {
-		return stored.State.Shard.ShardId == request.ShardId && stored.State.Stamp >= response.Timestamp
+		return stored.State.Shard.ShardId == request.ShardId && stored.State.AppliedTimestamp >= response.Timestamp
 	}) {
 		c.Errorf("T2: %s answered %s on shard %d with timestamp %d, above the durable max_granted of a majority (error: %v)",
 			server.node, request.Operation, request.ShardId, response.Timestamp, err)

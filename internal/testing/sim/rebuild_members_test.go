@@ -44,7 +44,7 @@ func TestRebuildKeepsAWriteThatFollowsALoggedChangeOfMembers(t *testing.T) {
 		c.Sleep(20 * time.Millisecond)
 		f.findSpare(f.lagging).DropsSnapshot = func(descriptor *wire.Descriptor) bool { return descriptor.ID() == f.original.ID() }
 		put := f.client.MustPut(f.tenant, "right")
-		require.GreaterOrEqual(c, listRebuilt(f.killAndRebuild(f.leader, f.lagging), f.original.Span())[0].Survivor.Stamp, uint64(put.Timestamp), "the rebuild lost a write after a change of members")
+		require.GreaterOrEqual(c, listRebuilt(f.killAndRebuild(f.leader, f.lagging), f.original.Span())[0].Survivor.AppliedTimestamp, uint64(put.Timestamp), "the rebuild lost a write after a change of members")
 	})
 }
 

@@ -48,7 +48,7 @@ func TestRebuildKeepsAWriteThatTheSurvivorHasOnlyLogged(t *testing.T) {
 		f := newSplitFixture(c)
 		put := f.client.MustPut(f.tenant, "right")
 		shard := listRebuilt(f.killAndRebuild(f.leader, f.lagging), f.original.Span())[0]
-		require.GreaterOrEqual(c, shard.Survivor.Stamp, uint64(put.Timestamp), "the rebuild lost a logged write")
+		require.GreaterOrEqual(c, shard.Survivor.AppliedTimestamp, uint64(put.Timestamp), "the rebuild lost a logged write")
 		require.Equal(c, []string{"a"}, shard.TenantNames)
 		require.True(c, f.client.Get(f.tenant, "right", Read{}).IsServed())
 		f.client.MustPut(f.tenant, "right")
@@ -64,7 +64,7 @@ func TestRebuiltShardRefusesReadsThatAMissedWriteWouldChange(t *testing.T) {
 		require.NoError(c, missed.Err())
 		require.True(c, f.client.CreateSnapshot(f.tenant, time.Minute, hlc.Timestamp(missed.Timestamp)).IsServed())
 		result := f.killAndRebuild(f.leader, f.acknowledging)
-		require.Less(c, listRebuilt(result, f.original.Span())[0].Survivor.Stamp, missed.Timestamp)
+		require.Less(c, listRebuilt(result, f.original.Span())[0].Survivor.AppliedTimestamp, missed.Timestamp)
 		require.Equal(c, wire.Code_CODE_BELOW_WATERMARK, f.sendUnrecorded(wire.Operation_OPERATION_GET, "missed", missed.Timestamp, 0).Code, "the rebuilt shard answered below a missed write")
 		require.Equal(c, wire.Code_CODE_BELOW_WATERMARK, f.sendUnrecorded(wire.Operation_OPERATION_SCAN, "missed", result.Floor, missed.Timestamp).Code)
 		c.Sleep(time.Minute)
