@@ -6,6 +6,6 @@
 
 **Fix.** A node without a time remembers that its wall clock was contested. It accepts that clock only after the holdover, or beside a node that stamps with it.
 
-**Test.** `TestStartedNodesRememberThatAMismatchOfTheirClock` fails without the fix.
+**Test.** `TestStartedNodesRememberAMismatchOfTheirClock` fails without the fix.
 
 **Cost.** If the contradicting node was the wrong one and fails, the others still wait up to 64 s.

@@ -128,7 +128,7 @@ A *marked* test is [expected to fail](../../docs/testing.md#known-issues). "Not 
 | | A full node returns, needs Raft snapshots, and has little garbage, all at once | Not reproduced | In two runs of real processes, a full node with 2 GiB missed the deletion of 9% of its data. It installed 7 snapshots, kept over 310 MiB free, and accepted a put after 23 and 34 s. In one run it was full again at once, and was not watched further; in the other, 30 of 30 later puts succeeded. No test combines the three |
 | 35 | A minority of clocks steps backwards for over 64 s | [Fixed](../bugs/minority-of-wrong-clocks-verified.md) | `TestClockSeeds` draws steps of a minority by minus an hour or 10 s, for 80 s and longer |
 | | A clock that steps back gives a snapshot an `expires_at` in the past | [Fixed](../bugs/snapshot-expiry-from-unverified-clock.md) | `TestUnverifiedClockSetsNoSnapshotExpiry`, `TestUnverifiedClockDoesNotDelayTheSafePoint` |
-| | A node starts with a wrong wall clock | [Fixed](../bugs/contested-boot-clock-is-followed.md) | `TestStartedNodesRememberThatAMismatchOfTheirClock`, `TestClockSeeds`. Entry 4 has the case that no node can detect |
+| | A node starts with a wrong wall clock | [Fixed](../bugs/contested-boot-clock-is-followed.md) | `TestStartedNodesRememberAMismatchOfTheirClock`, `TestClockSeeds`. Entry 4 has the case that no node can detect |
 | | A restarted node never verifies its clock while half of the nodes are down | Refuted | If they are one zone of three: `TestRestartServesWhileTheZoneWithHalfOfTheNodesIsDown`. Without a quorum it [waits by design](../../docs/guarantees.md#distance-from-real-time). Counting a retired node [is fixed](../bugs/missed-decommission-blocks-clock.md) |
 | | After a common step while most nodes are down, restarted nodes never verify their clocks | [Fixed](../bugs/restart-in-a-minority-waits.md) for one node, open for several | Joining a single node's time was rejected: its monotonic clock may have frozen. `TestOneRestartedNodeRejoinsAHoldoverWhileMostNodesAreDown`. Marked: `TestTwoRestartedNodesRejoinAHoldoverWhileMostNodesAreDown` |
 | | A pause of the process closes its client streams | [Fixed](../bugs/pause-closes-client-streams.md) | `TestResumedCycleDoesNotEndAClientStream` |

@@ -69,7 +69,7 @@ var clockSafeguards = []safeguard{
 		edits: []edit{replace("return p.isFinal() && following > contradicting", "return true")},
 	},
 	{
-		name: "time-contradiction-memory", guard: test{"internal/replica/clustertime", "TestStartedNodesRememberThatAMismatchOfTheirClock"}, expected: `wrong time`,
+		name: "time-contradiction-memory", guard: test{"internal/replica/clustertime", "TestStartedNodesRememberAMismatchOfTheirClock"}, expected: `wrong time`,
 		edits: []edit{replace("following == 0 && p.hadMismatch(p.offset, p.maxSkew)", "false")},
 	},
 	{

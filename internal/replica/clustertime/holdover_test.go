@@ -221,7 +221,7 @@ func TestOutvotedNodesKeepTheClusterTimeInAPartition(t *testing.T) {
 	require.Empty(t, c.listUnverified())
 }
 
-func TestStartedNodesRememberThatAMismatchOfTheirClock(t *testing.T) {
+func TestStartedNodesRememberAMismatchOfTheirClock(t *testing.T) {
 	for _, zoneSizes := range [][]int{{1, 1}, {1, 1, 1}} {
 		c := newZonedCluster(zoneSizes...)
 		setWallOffsets(c.nodes[1:], time.Hour)
