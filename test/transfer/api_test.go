@@ -83,9 +83,9 @@ func TestFollowerAnswersWithoutLeader(t *testing.T) {
 	require.Equal(t, "old", string(page.Items[0].Value))
 
 	for name, options := range map[string][]client.ReadOption{
-		"without the option":      {client.At(at)},
-		"current read":            {client.AllowFollower()},
-		"above the applied stamp": {client.At(f.store.SessionTimestamp().Add(time.Second)), client.AllowFollower()},
+		"without the option":          {client.At(at)},
+		"current read":                {client.AllowFollower()},
+		"above the applied timestamp": {client.At(f.store.SessionTimestamp().Add(time.Second)), client.AllowFollower()},
 	} {
 		ctx, cancel := context.WithTimeout(t.Context(), 600*time.Millisecond)
 		_, err := local.Get(ctx, key, options...)

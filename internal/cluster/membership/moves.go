@@ -18,7 +18,7 @@ import (
 // It asks both addresses itself, and changes its address book only if the process at the new one has the ID, with a history
 // that includes this node's observed sync, and no such process remains at the old one. A node without an observed sync needs that of one
 // of the ID's peers, at an address that it knows already, because the nodes of a clone would vouch for each other.
-// Until then it refuses the new address's frames, reports and lost IDs, so a copy never becomes a observed run beside its original.
+// Until then it refuses the new address's frames, reports and lost IDs, so a copy never becomes an observed run beside its original.
 
 const (
 	// storePollInterval separates the checks whether the store is open, while a move waits for its observed syncs.

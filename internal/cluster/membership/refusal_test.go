@@ -45,8 +45,8 @@ func TestOnlyOneOfTwoDivergedDirectoriesExits(t *testing.T) {
 		isOriginalCutOff bool
 		expectedError    string
 	}{
-		"the original reaches a witness of the moved node": {false, "which the cluster knows at moved"},
-		"the original keeps running":                       {true, "which the cluster knows at c"},
+		"the original reaches an observer of the moved node": {false, "which the cluster knows at moved"},
+		"the original keeps running":                         {true, "which the cluster knows at c"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithNetwork(t, func(t *testing.T, network *testNetwork) {

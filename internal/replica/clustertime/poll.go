@@ -76,7 +76,7 @@ func (p *poll) confirmsWall(a answer) bool {
 func (p *poll) contradictsWall(a answer) bool { return a.hasTime && !p.followsWall(a) }
 
 // removeAmbiguousAnswers counts a node as silent if its round trip leaves open whether it agrees
-// with the local wall clock or only with one that mismatches it. It would otherwise count for both sides.
+// with the local wall clock or only with one that differs from it. It would otherwise count for both sides.
 func (p *poll) removeAmbiguousAnswers() {
 	// These bound the nearest mismatching clock in each direction.
 	behind, ahead := time.Duration(math.MinInt64), time.Duration(math.MaxInt64)

@@ -84,7 +84,7 @@ func (f *followers) recordResponse(response *raftpb.Message) {
 	}
 }
 
-// AnnounceCommits makes followers apply the next entries at once, as a split or merge or a follower read needs.
+// AnnounceCommits makes followers apply the next entries at once, as a split, a merge or a follower read needs.
 func (l *Leader) AnnounceCommits() { l.announceUntil = l.member.now() + syncInterval }
 
 // isCommitNotice reports whether an append only announces a commit index. That, and its
