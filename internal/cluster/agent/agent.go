@@ -152,11 +152,12 @@ func (a *Agent) Run(ctx context.Context) {
 	defer group.Wait()
 	defer cancel()
 	group.Go(func() { a.meter.run(ctx) })
-	for warnAt, retryInterval := runtime.Now().Add(unreachableDelay), time.Duration(0); ; {
+	for warnAt, backoff := runtime.Now().Add(unreachableDelay), task.NewBackoff(0, task.NoLimit); ; {
 		// Failed reports slow down with the cluster's size, so that they do not overload the catalog's replicas.
 		limit := time.Duration(a.config.Router.CountNodes()) * retrySpacing
-		retryInterval = max(reporting.BusyInterval, min(max(2*retryInterval, limit/4), limit))
-		interval, askedAt := retryInterval, a.config.Store.ReadMonotonic()
+		backoff.Double()
+		backoff.Clamp(max(reporting.BusyInterval, limit/4), limit)
+		interval, askedAt := backoff.Get(), a.config.Store.ReadMonotonic()
 		response, err := a.sendReport(ctx, group)
 		switch now := runtime.Now(); {
 		case response.GetDecommissioned():
@@ -173,7 +174,8 @@ func (a *Agent) Run(ctx context.Context) {
 				a.config.Store.ConfirmSafePoint(askedAt, time.Duration(response.SafePointAgeNs))
 			}
 			interval = min(max(time.Duration(response.GetIntervalMs())*time.Millisecond, reporting.MinInterval), reporting.MaxInterval)
-			warnAt, retryInterval = now.Add(unreachableDelay), 0
+			warnAt = now.Add(unreachableDelay)
+			backoff.Reset()
 		case wire.CodeOf(err) == wire.Code_CODE_PERMISSION_DENIED:
 			a.config.Logger.Warn("the controller refused this node", "error", err)
 			if a.config.OnRetired != nil {

@@ -39,8 +39,8 @@ type termState struct {
 	joinRefusal atomic.Pointer[joinRefusal]
 	// advanceStartedAt is the monotonic time at which the last committed advance of the safe point began. No successor existed then.
 	advanceStartedAt atomic.Int64
-	// advanceTimeoutCount counts the advances that have timed out. One task uses it.
-	advanceTimeoutCount int
+	// advanceBackoff is the timeout of the next advance. One task uses it.
+	advanceBackoff task.Backoff
 	// storedSequence is the part of cluster.descriptorChanges that the catalog has. One task uses it.
 	storedSequence uint64
 	// storedSilences is the catalog's record. One task uses it.
@@ -69,6 +69,7 @@ func startTerm(ctx context.Context, config Config, term uint64, timeout *catalog
 	}
 	started := &termState{config: config, term: term, catalog: acquired, cluster: newCluster(config, stored, config.Runtime.Now()), storedSilences: stored.silences}
 	started.placer = placer{cluster: started.cluster, lastInitialShard: acquired.LastInitialShard()}
+	started.advanceBackoff = task.NewBackoff(advanceTimeout, task.NoLimit)
 	started.monitor.GcInterval = config.GCInterval
 	settings, err := started.readSettings(ctx)
 	if err != nil {
@@ -123,7 +124,7 @@ func (s *termState) finishCommands(ctx context.Context) error {
 }
 
 func (s *termState) advanceSafePoint(ctx context.Context) error {
-	ctx, cancel := s.config.Runtime.WithTimeout(ctx, advanceTimeout<<s.advanceTimeoutCount)
+	ctx, cancel := s.config.Runtime.WithTimeout(ctx, s.advanceBackoff.Get())
 	defer cancel()
 	startedAt := s.config.Clock.Read().Monotonic
 	safePoint, err := s.catalog.AdvanceSafePoint(ctx)
@@ -131,7 +132,7 @@ func (s *termState) advanceSafePoint(ctx context.Context) error {
 		s.advanceStartedAt.Store(int64(startedAt))
 		s.cluster.setSafePoint(safePoint)
 	} else if ctx.Err() != nil {
-		s.advanceTimeoutCount++
+		s.advanceBackoff.Double()
 	}
 	return err
 }

@@ -51,7 +51,7 @@ func (m *Manager) Discover(ctx context.Context) error {
 }
 
 func (m *Manager) awaitDecision(ctx context.Context) (*decision, error) {
-	for interval := minPollInterval; ; interval = min(2*interval, maxDiscoverInterval) {
+	for backoff := task.NewBackoff(minPollInterval, maxDiscoverInterval); ; backoff.Double() {
 		m.mutex.Lock()
 		found, contacts, initiators := m.decision, slices.Clone(m.contacts), slices.Clone(m.initiators)
 		m.mutex.Unlock()
@@ -68,7 +68,7 @@ func (m *Manager) awaitDecision(ctx context.Context) (*decision, error) {
 				m.evaluateAnswer(answer.announcement)
 			}
 		}
-		if err := m.pollRequested.wait(ctx, interval-task.RandomDuration(m.config.Runtime, interval/2)); err != nil {
+		if err := m.pollRequested.wait(ctx, backoff.Get()-task.RandomDuration(m.config.Runtime, backoff.Get()/2)); err != nil {
 			return nil, err
 		}
 	}
@@ -151,12 +151,12 @@ func (m *Manager) recordCaller(request *wire.Announcement) (contacts, initiators
 // Join returns once the identity has a node ID, which it asks the controller for. Discover must have
 // returned. An error other than ctx's is permanent.
 func (m *Manager) Join(ctx context.Context) error {
-	storage, timeout := m.config.Storage, joinTimeout
-	for interval := minPollInterval; storage.Identity().NodeId == 0; interval = min(2*interval, maxPollInterval) {
-		response, err := m.requestJoin(ctx, timeout)
+	storage, timeout := m.config.Storage, task.NewBackoff(joinTimeout, wire.MaxAttemptTimeout)
+	for backoff := task.NewBackoff(minPollInterval, maxPollInterval); storage.Identity().NodeId == 0; backoff.Double() {
+		response, err := m.requestJoin(ctx, timeout.Get())
 		m.recordJoinResult(err)
 		if wire.CodeOf(err) == wire.Code_CODE_OUTCOME_UNKNOWN {
-			timeout = min(2*timeout, wire.MaxAttemptTimeout)
+			timeout.Double()
 		}
 		if err == nil {
 			if err := storage.SaveClusterVersion(response.ClusterVersion.GetState()); err != nil {
@@ -174,7 +174,7 @@ func (m *Manager) Join(ctx context.Context) error {
 		if code := wire.CodeOf(err); code == wire.Code_CODE_PERMISSION_DENIED || code == wire.Code_CODE_INVALID_ARGUMENT {
 			return fmt.Errorf("the controller refused this node: %w", err)
 		}
-		if err := m.config.Runtime.Sleep(ctx, interval); err != nil {
+		if err := m.config.Runtime.Sleep(ctx, backoff.Get()); err != nil {
 			return err
 		}
 		if m.GetJoinRefusal() != nil {

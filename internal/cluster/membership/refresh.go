@@ -70,7 +70,7 @@ func (m *Manager) maintainAddresses(ctx context.Context) error {
 	if found != nil && found.isOwnPlan {
 		m.exchangeWith(ctx, slices.DeleteFunc(collectAddresses(found.plan.Nodes), func(address string) bool { return address == m.config.Address }))
 	}
-	for interval, isConnected := minRefreshInterval, false; ; {
+	for backoff, isConnected := task.NewBackoff(minRefreshInterval, maxRefreshInterval), false; ; {
 		m.mutex.Lock()
 		isDue := m.isRefreshDue
 		m.isRefreshDue = false
@@ -82,7 +82,7 @@ func (m *Manager) maintainAddresses(ctx context.Context) error {
 			}
 		}
 		if !isDue || m.hasUnsavedAddresses() {
-			interval = minRefreshInterval
+			backoff.Reset()
 		}
 		isReplicated := m.isReplicated()
 		if err := m.saveAddresses(); err != nil {
@@ -90,10 +90,10 @@ func (m *Manager) maintainAddresses(ctx context.Context) error {
 		}
 		m.hasSavedThirdNode.Store(isReplicated)
 		if isDue {
-			if err := runtime.Sleep(ctx, interval/2+task.RandomDuration(runtime, interval/2)); err != nil {
+			if err := runtime.Sleep(ctx, backoff.Get()/2+task.RandomDuration(runtime, backoff.Get()/2)); err != nil {
 				return err
 			}
-			interval = min(2*interval, maxRefreshInterval)
+			backoff.Double()
 		}
 		if err := m.pollRequested.wait(ctx, saveInterval); err != nil {
 			return err

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/driftproof/driftproof/internal/base/task"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -63,7 +64,7 @@ func (m *Manager) listCountedNodes() []*wire.Node {
 // ConfirmUnreplicated returns once IsUnreplicated is true or a third node is known. runs is the history of this node's disk.
 // It returns an error if the other node has observed a sync that runs lacks, as from a move of replicas between the two.
 func (m *Manager) ConfirmUnreplicated(ctx context.Context, runs []*wire.Run) error {
-	for interval := minPollInterval; !m.IsUnreplicated() && !m.isReplicated(); interval = min(2*interval, maxPollInterval) {
+	for backoff := task.NewBackoff(minPollInterval, maxPollInterval); !m.IsUnreplicated() && !m.isReplicated(); backoff.Double() {
 		addresses := collectAddresses(m.listCountedNodes())
 		addresses.add(m.config.Seeds...)
 		answers := m.exchangeWith(ctx, slices.DeleteFunc(addresses, func(address string) bool { return address == m.config.Address }))
@@ -76,11 +77,11 @@ func (m *Manager) ConfirmUnreplicated(ctx context.Context, runs []*wire.Run) err
 		case len(awaited) == 0:
 			m.isConfirmedUnreplicated.Store(true)
 			return nil
-		case interval == maxPollInterval:
+		case backoff.Get() == maxPollInterval:
 			m.warn("after a reboot, a shard's only replica waits until the cluster's other node answers, or every --join address: "+
 				"start that node, or restart this one without --join if this is its newest disk", "silent_addresses", awaited)
 		}
-		if err := m.config.Runtime.Sleep(ctx, interval); err != nil {
+		if err := m.config.Runtime.Sleep(ctx, backoff.Get()); err != nil {
 			return err
 		}
 	}

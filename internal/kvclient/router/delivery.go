@@ -66,7 +66,7 @@ type delivery struct {
 	deadline time.Time
 	// idleTimeout, unless it is nil, extends deadline.
 	idleTimeout *IdleTimeout
-	backoff     time.Duration
+	backoff     task.Backoff
 	// ownsRequestID is set if the ID was drawn here, so no other sender can have used it.
 	ownsRequestID bool
 	// isFirstAttemptFixed is set by WithFirstAttempt. The request's FirstAttempt is then at most its After.
@@ -89,7 +89,7 @@ func (r *Router) startDelivery(ctx context.Context, request *wire.Request, class
 		timeout = idleTimeout.Duration
 	}
 	d := delivery{
-		router: r, request: request, class: class, now: now, startedAt: now, backoff: minBackoff,
+		router: r, request: request, class: class, now: now, startedAt: now, backoff: task.NewBackoff(minBackoff, maxBackoff),
 		deadline: computeDeadline(now, timeout), idleTimeout: idleTimeout,
 	}
 	if class == classDeduplicated || request.Operation == wire.Operation_OPERATION_GET {
@@ -304,10 +304,10 @@ func declaresNodesLost(request *wire.Request) bool {
 func (d *delivery) backOff(ctx context.Context) {
 	runtime := d.router.runtime
 	if d.request.Operation == wire.Operation_OPERATION_CONTROL {
-		d.backoff = max(d.backoff, time.Duration(d.router.CountNodes())*controlBackoffPerNode)
+		d.backoff.Clamp(time.Duration(d.router.CountNodes())*controlBackoffPerNode, task.NoLimit)
 	}
-	_ = runtime.Sleep(ctx, min(d.backoff/2+task.RandomDuration(runtime, d.backoff), d.deadline.Sub(d.now)))
-	d.backoff = min(2*d.backoff, maxBackoff)
+	_ = runtime.Sleep(ctx, min(d.backoff.Get()/2+task.RandomDuration(runtime, d.backoff.Get()), d.deadline.Sub(d.now)))
+	d.backoff.Double()
 }
 
 // awaitSignal waits for signal, at most for timeout and until the deadline.

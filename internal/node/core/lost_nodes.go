@@ -82,7 +82,7 @@ func (d *declaration) announceLost(ctx context.Context, ids []uint64, cause stri
 // declareFormerIDsLost returns once each quarantined ID is lost or its data deleted, or when ctx is done. The declaration is checked
 // like an operator's: this node may have started on an old copy while the current disk, which a shard may need, still exists.
 func (n *Node) declareFormerIDsLost(ctx context.Context) error {
-	for interval := minDeclarationInterval; ; interval = min(2*interval, maxDeclarationInterval) {
+	for backoff := task.NewBackoff(minDeclarationInterval, maxDeclarationInterval); ; backoff.Double() {
 		pendingCount := 0
 		for _, id := range n.excludeLostIDs(n.directory.Identity().QuarantinedNodeIds) {
 			err := n.membership.CheckOwnAddress(ctx, id)
@@ -97,7 +97,7 @@ func (n *Node) declareFormerIDsLost(ctx context.Context) error {
 		if pendingCount == 0 {
 			return nil
 		}
-		if err := n.config.Runtime.Sleep(ctx, interval); err != nil {
+		if err := n.config.Runtime.Sleep(ctx, backoff.Get()); err != nil {
 			return err
 		}
 	}

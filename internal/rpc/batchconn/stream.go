@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/base/task"
 	"github.com/driftproof/driftproof/internal/kvclient/router"
 	"github.com/driftproof/driftproof/internal/rpc/batchwire"
 	"github.com/driftproof/driftproof/internal/rpc/framing"
@@ -27,7 +28,8 @@ const (
 
 // run opens one stream after another until ctx is done, or the node is unreachable and no longer called.
 func (c *connection) run(ctx context.Context) {
-	delay, maxDelay, lastDemand := minReconnectDelay, maxReconnectDelay, time.Now() // The first dial may fail before its call is added.
+	backoff := task.NewBackoff(minReconnectDelay, task.NoLimit)
+	maxDelay, lastDemand := maxReconnectDelay, time.Now() // The first dial may fail before its call is added.
 	for {
 		cause := c.runStream(ctx)
 		if ctx.Err() != nil {
@@ -35,18 +37,19 @@ func (c *connection) run(ctx context.Context) {
 		}
 		c.mutex.Lock()
 		if c.failure == nil {
-			delay, maxDelay = minReconnectDelay, maxReconnectDelay
+			backoff.Reset()
+			maxDelay = maxReconnectDelay
 		}
 		c.failCalls(cause)
 		c.timedPingID = 0
 		c.appendPing() // Its response, on the next stream, ends the failure.
 		c.mutex.Unlock()
 		maxDelay = selectMaxDelay(cause, maxDelay)
-		delay = min(delay, maxDelay)
-		if !c.awaitRedial(ctx, delay, &lastDemand) {
+		backoff.Clamp(0, maxDelay)
+		if !c.awaitRedial(ctx, backoff.Get(), &lastDemand) {
 			return
 		}
-		delay *= 2
+		backoff.Double()
 	}
 }
 

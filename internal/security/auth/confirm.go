@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/base/task"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -45,8 +46,8 @@ func (r *replicator) confirmRevocation(ctx context.Context, sequence uint64, nod
 			return ids
 		})...)
 		// A call on a connection that has failed earlier returns at once, and only starts the next dial.
-		for delay := firstRedialDelay; ; delay *= 2 {
-			if _, remaining = partitionNodes(remaining, confirmedIDs); len(remaining) == 0 || !sleep(secondRound, delay, nil) {
+		for backoff := task.NewBackoff(firstRedialDelay, task.NoLimit); ; backoff.Double() {
+			if _, remaining = partitionNodes(remaining, confirmedIDs); len(remaining) == 0 || !sleep(secondRound, backoff.Get(), nil) {
 				break
 			}
 			confirmedIDs = append(confirmedIDs, r.forwardRevocation(secondRound, sequence, remaining)...)

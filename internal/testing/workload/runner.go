@@ -193,14 +193,14 @@ func (r *runner) callWithTimeout(ctx context.Context, call func(context.Context)
 
 // retry repeats call until it succeeds, gives a wrong answer, or has failed for retryTimeout.
 func (r *runner) retry(ctx context.Context, call func(context.Context) error) error {
-	for deadline, delay := time.Now().Add(retryTimeout), retryDelay; ; delay = min(2*delay, maxRetryDelay) {
+	for deadline, backoff := time.Now().Add(retryTimeout), task.NewBackoff(retryDelay, maxRetryDelay); ; backoff.Double() {
 		err := r.callWithTimeout(ctx, call)
 		switch {
 		case err == nil || isWrongAnswer(err):
 			return err
 		case time.Now().After(deadline):
 			return fmt.Errorf("still failing after %s: %w", retryTimeout, err)
-		case !sleep(ctx, delay):
+		case !sleep(ctx, backoff.Get()):
 			return errors.Join(ctx.Err(), err)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/client"
+	"github.com/driftproof/driftproof/internal/base/task"
 	"github.com/driftproof/driftproof/internal/kvclient/router"
 	"github.com/driftproof/driftproof/internal/rpc/batchconn"
 )
@@ -55,7 +56,7 @@ func (j Job) callWithTimeout(ctx context.Context, request func(context.Context) 
 
 func (j Job) repeatWhileOverloaded(ctx context.Context, maxDelay time.Duration, attempt func() error) error {
 	totals, progressedAt := j.Progress.GetTotals(), time.Now()
-	for delay := minOverloadDelay; ; delay = min(2*delay, maxDelay) {
+	for backoff := task.NewBackoff(minOverloadDelay, maxDelay); ; backoff.Double() {
 		err := attempt()
 		if !errors.Is(err, client.ErrOverloaded) {
 			return err
@@ -69,7 +70,7 @@ func (j Job) repeatWhileOverloaded(ctx context.Context, maxDelay time.Duration, 
 		select {
 		case <-ctx.Done():
 			return err
-		case <-time.After(delay):
+		case <-time.After(backoff.Get()):
 		}
 	}
 }
