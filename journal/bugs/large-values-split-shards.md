@@ -17,7 +17,24 @@ Deleted entries count as steps, so a span with many of them splits as before, an
 
 **Cost.** Each estimate of an overestimated shard repeats those steps, at most once a second.
 
-**Open.** The reported size is still the estimate: 921 MiB in total for the first row. Small shards beside large values therefore may not merge, including those that an earlier build has split.
-Reporting the measured size was rejected on paper: a merged shard with too many entries to measure would split again, in a cycle.
+**Tests.** `TestShardSplitsOnlyIfItsEntriesExceedTheSplitSize` fails without the fix.
 
-**Tests.** `TestShardSplitsOnlyIfItsEntriesExceedTheSplitSize` fails without the fix. `TestSmallShardBesideLargeValuesIsSmallEnoughToMerge` is expected to fail.
+## Small shards did not merge
+
+The reported size was still the estimate: 921 MiB in total for the first row. Small shards beside large values therefore did not merge.
+
+| Option | Result |
+| --- | --- |
+| Sample all values' lengths in the table property, as for value files | Pebble gives a property collector no value of a `SET`, so each key would need the length. Rejected without a build |
+| Report the measured size if it is complete | A merged shard with too many entries to measure would split again, in a cycle. Rejected on paper |
+| Store the estimate's excess, and measure completely before a split | Chosen |
+
+**Fix.** The meter reports the estimate less its excess over the last complete measurement. It measures for at most 4,096 steps when the estimate has changed by an eighth of the size
+and by 256 KiB, and at most one shard a second. Before a split it measures all entries, and a shard within half of the split size stays whole, which ends the cycle.
+A decrease of the estimate is subtracted from the excess first, so an outdated excess hides no growth.
+
+**Cost.** A split by size reads the keys three times instead of twice. Real processes were not measured again.
+
+**Left.** Only too high a size is corrected. Tenants' sizes are still the plain estimate. A shard with over 4,096 entries keeps an error that is below the split size.
+
+**Tests.** `TestSmallShardBesideLargeValuesIsSmallEnoughToMerge` and `TestOverestimatedShardWithManyEntriesSplitsOnlyAfterItHasGrown` fail without the fix.

@@ -27,10 +27,12 @@ const (
 	activeEstimateRate = 32
 	idleEstimateRate   = 4
 	maxRoundEstimates  = 128
-	// maxMeasuredEntries bounds the check of an estimate. An estimate's error is a few hundred entries, which matters little beyond that.
+	// maxMeasuredEntries bounds the routine check of an estimate, whose error is a few hundred entries.
 	maxMeasuredEntries = 4096
-	// An estimate that is too high by at most estimateToleranceBytes may split a shard.
+	// An estimate that is too high by at most estimateToleranceBytes is not corrected.
 	estimateToleranceBytes = 256 << 10
+	// An estimate is checked again once it has changed by the shard's size divided by recheckDivisor.
+	recheckDivisor = 8
 	// splitSearchGrowth is the factor by which a shard without a split key must grow before the next search.
 	// All searches together then read a constant multiple of what was written.
 	splitSearchGrowth = 1.125
@@ -52,6 +54,8 @@ type meter struct {
 	shards map[keyspace.ShardID]*shardMeter
 	// tenants is measured after the shards.
 	tenants tenantMeter
+	// checkedAt is the time of the last round that has checked an estimate. Each round checks at most one.
+	checkedAt time.Time
 
 	mutex sync.Mutex
 	// thresholds is zero before the controller's first response.
@@ -95,6 +99,10 @@ type shardMeter struct {
 	hasRequestsSinceEstimate bool
 	// sizes holds at most sizeWindow estimates, oldest first.
 	sizes []uint64
+	// estimatedBytes is their median, and checkedBytes its value at the last check.
+	estimatedBytes, checkedBytes uint64
+	// excessBytes is the part of estimatedBytes that the shard's entries did not account for. excessBytes <= estimatedBytes.
+	excessBytes uint64
 	// searchedBytes is the lowest size since the last search for a split key, or 0.
 	searchedBytes uint64
 }
@@ -197,7 +205,7 @@ func (m *meter) updateLoadSplitKey(shard *shardMeter, descriptor *wire.Descripto
 
 func (s *shardMeter) isEstimateDue(ledCount int, now time.Time) bool {
 	rate := idleEstimateRate
-	if s.hasRequestsSinceEstimate || (len(s.sizes) > 0 && s.sizes[len(s.sizes)-1] != s.current.sizeBytes) {
+	if s.hasRequestsSinceEstimate || (len(s.sizes) > 0 && s.sizes[len(s.sizes)-1] != s.estimatedBytes) {
 		rate = activeEstimateRate
 	}
 	return now.Sub(s.sizedAt) >= time.Duration(ledCount)*time.Second/time.Duration(rate)
@@ -209,26 +217,60 @@ func (m *meter) updateSize(shard *shardMeter, span keyspace.Span, splitBytes uin
 	if err != nil {
 		return
 	}
-	shard.sizes = append(shard.sizes[max(0, len(shard.sizes)+1-sizeWindow):], estimate)
-	sizeBytes := slices.Sorted(slices.Values(shard.sizes))[(len(shard.sizes)-1)/2]
-	shard.current.sizeBytes, shard.current.hasSize, shard.sizedAt, shard.hasRequestsSinceEstimate = sizeBytes, true, now, false
-	shard.searchedBytes = min(shard.searchedBytes, sizeBytes)
-	hasGrown := float64(sizeBytes) > splitSearchGrowth*float64(shard.searchedBytes)
-	if splitBytes == 0 || sizeBytes <= splitBytes {
-		shard.current.sizeSplitKey, shard.searchedBytes = nil, 0
-	} else if shard.current.sizeSplitKey == nil && hasGrown && !m.isOverestimated(span, sizeBytes, splitBytes) {
-		shard.current.sizeSplitKey, _ = m.config.Engine.FindSplitKey(span) // The search reads all of the span's keys.
-		shard.searchedBytes = sizeBytes
+	shard.addEstimate(estimate)
+	if shard.isCheckDue() && !m.checkedAt.Equal(now) {
+		m.checkedAt, shard.checkedBytes = now, shard.estimatedBytes
+		if measuredBytes, isComplete, _ := m.config.Engine.MeasureSize(span, maxMeasuredEntries); isComplete {
+			shard.correctEstimate(measuredBytes)
+		}
 	}
+	m.updateSizeSplitKey(shard, span, splitBytes)
+	shard.current.sizeBytes, shard.current.hasSize, shard.sizedAt, shard.hasRequestsSinceEstimate = shard.getSizeBytes(), true, now, false
 }
 
-// isOverestimated reports whether span is known to fit splitBytes although estimatedBytes does not. An estimate counts
-// whole blocks, each of which can refer to about 100 large values, so the halves of a split would exceed splitBytes again.
-//
-// The measured size is not reported: it could cause a merge whose result has too many entries to measure, and splits again.
-func (m *meter) isOverestimated(span keyspace.Span, estimatedBytes, splitBytes uint64) bool {
-	sizeBytes, isComplete, _ := m.config.Engine.MeasureSize(span, maxMeasuredEntries)
-	return isComplete && sizeBytes <= splitBytes && sizeBytes+estimateToleranceBytes < estimatedBytes
+func (m *meter) updateSizeSplitKey(shard *shardMeter, span keyspace.Span, splitBytes uint64) {
+	sizeBytes := shard.getSizeBytes()
+	shard.searchedBytes = min(shard.searchedBytes, sizeBytes)
+	if splitBytes == 0 || sizeBytes <= splitBytes {
+		shard.current.sizeSplitKey, shard.searchedBytes = nil, 0
+		return
+	}
+	if shard.current.sizeSplitKey != nil || float64(sizeBytes) <= splitSearchGrowth*float64(shard.searchedBytes) {
+		return
+	}
+	// Two corrected shards can merge into one with too many entries for the routine check, which must not split again.
+	// The estimate must then grow by half of splitBytes before the next complete measurement.
+	if measuredBytes, isComplete, _ := m.config.Engine.MeasureSize(span, math.MaxInt); isComplete && measuredBytes <= splitBytes/2 {
+		if shard.correctEstimate(measuredBytes); shard.getSizeBytes() <= splitBytes {
+			return
+		}
+	}
+	shard.current.sizeSplitKey, _ = m.config.Engine.FindSplitKey(span) // The search reads all of the span's keys.
+	shard.searchedBytes = sizeBytes
+}
+
+func (s *shardMeter) getSizeBytes() uint64 { return s.estimatedBytes - s.excessBytes }
+
+// addEstimate subtracts a decrease from excessBytes first, so that an outdated correction hides no growth.
+func (s *shardMeter) addEstimate(estimate uint64) {
+	s.sizes = append(s.sizes[max(0, len(s.sizes)+1-sizeWindow):], estimate)
+	median := slices.Sorted(slices.Values(s.sizes))[(len(s.sizes)-1)/2]
+	s.excessBytes -= min(s.excessBytes, s.estimatedBytes-min(s.estimatedBytes, median))
+	s.estimatedBytes = median
+}
+
+func (s *shardMeter) isCheckDue() bool {
+	change := max(s.estimatedBytes, s.checkedBytes) - min(s.estimatedBytes, s.checkedBytes)
+	return change > max(estimateToleranceBytes, s.getSizeBytes()/recheckDivisor)
+}
+
+// correctEstimate records by how much the estimate exceeds measuredBytes. An estimate counts whole blocks,
+// each of which can refer to about 100 large values of other shards.
+func (s *shardMeter) correctEstimate(measuredBytes uint64) {
+	s.excessBytes = 0
+	if measuredBytes+estimateToleranceBytes < s.estimatedBytes {
+		s.excessBytes = s.estimatedBytes - measuredBytes
+	}
 }
 
 // updateReport replaces s.load if the measurement has really changed, and reports whether it did.

@@ -11,7 +11,6 @@ import (
 
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/storage/mvcc"
-	"github.com/driftproof/driftproof/internal/testing/knownissue"
 )
 
 const meteredSplitBytes, largeValueBytes = 1 << 20, 64 << 10
@@ -53,7 +52,43 @@ func TestShardSplitsOnlyIfItsEntriesExceedTheSplitSize(t *testing.T) {
 
 func TestSmallShardBesideLargeValuesIsSmallEnoughToMerge(t *testing.T) {
 	load := measureFirstKeys(t, 1, 50, largeValueBytes)
-	require.Less(knownissue.ExpectFailure(t), load.sizeBytes, uint64(meteredSplitBytes/4))
+	require.Less(t, load.sizeBytes, uint64(meteredSplitBytes/4))
+}
+
+// countingEngine has a span of entryCount entries and measuredBytes. It counts the calls of MeasureSize.
+type countingEngine struct {
+	scriptedEngine
+	measuredBytes                uint64
+	entryCount, measurementCount int
+}
+
+func (e *countingEngine) MeasureSize(_ keyspace.Span, maxStepCount int) (uint64, bool, error) {
+	e.measurementCount++
+	return e.measuredBytes, e.entryCount <= maxStepCount, nil
+}
+
+func TestOverestimatedShardWithManyEntriesSplitsOnlyAfterItHasGrown(t *testing.T) {
+	const splitMiB = 64
+	engine, shard, now := &countingEngine{entryCount: 2 * maxMeasuredEntries}, &shardMeter{}, startTime
+	m := newMeter(&Config{Engine: engine})
+	for _, step := range []struct {
+		name                                   string
+		estimatedMiB, measuredMiB, expectedMiB uint64
+		measurementCount                       int
+	}{
+		{"after a merge", 200, 10, 10, 2},
+		{"unchanged", 200, 10, 10, 2},
+		{"after the neighbours' values are deleted", 10, 10, 10, 3},
+		{"after growth", 70, 70, 70, 5},
+	} {
+		engine.measuredBytes = step.measuredMiB << 20
+		for engine.sizes = slices.Repeat([]uint64{step.estimatedMiB << 20}, sizeWindow); len(engine.sizes) > 0; now = now.Add(MeasureInterval) {
+			m.updateSize(shard, keyspace.FullSpan(), splitMiB<<20, now)
+		}
+		require.Equal(t, step.expectedMiB<<20, shard.current.sizeBytes, step.name)
+		require.Equal(t, step.expectedMiB > splitMiB, shard.current.sizeSplitKey != nil, step.name)
+		require.Equal(t, step.measurementCount, engine.measurementCount, step.name)
+	}
 }
 
 // scriptedEngine returns its sizes in turn.
