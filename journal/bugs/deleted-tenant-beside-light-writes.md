@@ -13,5 +13,19 @@ In one run of each size, at most 1 MiB remained after 10 and 15 s.
 
 **Cost.** A flush, and a rewrite of the tables that overlap those ranges.
 
-**Limits.** A smaller tenant's remainder still waits for idleness, a full disk or Pebble's own compactions. So does one whose compaction lacks space, or whose node restarts between the purge and the compaction.
-Marked: `TestSmallPurgedTenantReturnsItsSpaceBesideLightWrites`, `TestPurgedTenantReturnsItsSpaceAfterARestartBesideLightWrites`. Both hold on an idle engine, the first also with a larger share of the data, and the second without the restart.
+## A smaller tenant, and a restart
+
+A tenant with a seventh of the data kept its space for two reasons. Its ranges were not compacted, and a busy node rewrites blob files only above a quarter of garbage.
+The list of purged ranges was also only in memory.
+
+**Fix.** A purge has the idle node's threshold of a tenth, whatever the writes. The blob files keep that threshold until their garbage is back at its size before the compaction,
+so later overwrites cause no further rewrites. After a start, the bytes under the tables' range deletions count as purged, which needs no stored record.
+
+Compacting after every purge was rejected on paper: each small tenant would cost a flush, and a rewrite of a table in each level.
+
+**Tests.** `TestSmallPurgedTenantReturnsItsSpaceBesideLightWrites` and `TestPurgedTenantReturnsItsSpaceAfterARestartBesideLightWrites` fail without the fix.
+
+**Cost.** A busy node that starts with a tenth of its data under range deletions compacts all keys once.
+
+**Limits.** Below a tenth, the remainder is ordinary garbage. So is one whose compaction lacks space, or whose node restarts between the compaction and the rewrites,
+and so are values in value files, which have the cleaner's thresholds.

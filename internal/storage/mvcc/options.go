@@ -155,7 +155,7 @@ func (e *Engine) getValueSeparationPolicy() pebble.ValueSeparationPolicy {
 	policy := pebble.ValueSeparationPolicy{
 		Enabled: true, MinimumSize: 256, MaxBlobReferenceDepth: math.MaxInt32, TargetGarbageRatio: busyGarbageRatio,
 	}
-	if e.reclaimer.isThorough() {
+	if e.reclaimer.isThorough() || e.reclaimer.isRewritingPurged.Load() {
 		policy.TargetGarbageRatio = e.reclaimer.getThoroughGarbageRatio()
 	}
 	return policy

@@ -42,12 +42,15 @@ type reclaimer struct {
 	needsFlush atomic.Bool
 	// hasRecovered is set once the garbage from before Open has been counted. It is counted again when the disk becomes full.
 	hasRecovered, wasDiskFull atomic.Bool
+	// isRewritingPurged is set from the compaction of purged tenants until the garbage in blob files is back at blobGarbageGoal.
+	isRewritingPurged atomic.Bool
+	blobGarbageGoal   atomic.Uint64
 
 	mutex sync.Mutex
 	// spans are disjoint and in key order. Their counts are upper bounds, since they ignore what
 	// Pebble's own compactions have dropped.
 	spans []garbageSpan
-	// purgedTenants are the parts of spans that deleted tenants had.
+	// purgedTenants are the parts of spans that deleted tenants had. All range deletions from before Open count as such.
 	purgedTenants []garbageSpan
 }
 
@@ -99,7 +102,7 @@ func (r *reclaimer) recordRemovedSpan(span keyspace.Span) (uint64, error) {
 // ReclaimSpace returns the disk space of swept and purged data. One task calls it every few seconds.
 //
 // On a busy node, writes drive Pebble's flushes and compactions, and ReclaimSpace acts only on
-// deletions that cover much of the disk space. On an idle node or a full disk it compacts the spans with garbage.
+// deletions that cover much of the disk space, and on purged tenants. On an idle node or a full disk it compacts the spans with garbage.
 func (e *Engine) ReclaimSpace(ctx context.Context) error {
 	if err := e.reclaimer.reclaimSpace(ctx); !errors.Is(err, diskspace.ErrNoSpace) {
 		return err
@@ -127,13 +130,22 @@ func (r *reclaimer) reclaimSpace(ctx context.Context) error {
 	if !r.engine.options.ManualFlush && metrics.Table.InitialStatsCollectionComplete && !r.hasRecovered.Swap(true) {
 		if garbageBytes := estimateGarbage(metrics, diskBytes); r.isReclaimable(garbageBytes, diskBytes) {
 			r.addGarbage(keyspace.FullSpan(), garbageBytes)
+			if purgedBytes := garbageBytes - metrics.Table.Garbage.PointDeletionsBytesEstimate; r.isReclaimable(purgedBytes, diskBytes) {
+				r.addPurgedTenants([]garbageSpan{{keyspace.FullSpan(), purgedBytes}})
+			}
 		}
+	}
+	blobGarbageBytes := metrics.BlobFiles.ValueSize - min(metrics.BlobFiles.ValueSize, metrics.BlobFiles.ReferencedValueSize)
+	if blobGarbageBytes <= r.blobGarbageGoal.Load() || !r.isReclaimable(blobGarbageBytes, metrics.BlobFiles.ValueSize) {
+		r.isRewritingPurged.Store(false)
 	}
 	if r.isThorough() {
 		return r.compactGarbage(ctx)
 	}
 	// Pebble drops only the tables that a range deletion covers wholly, and light writes compact no others.
-	if ranges := r.takePurgedRanges(uint64(busyGarbageRatio * float64(diskBytes))); len(ranges) > 0 {
+	if ranges := r.takePurgedRanges(uint64(idleGarbageRatio * float64(diskBytes))); len(ranges) > 0 {
+		r.blobGarbageGoal.Store(blobGarbageBytes)
+		r.isRewritingPurged.Store(true)
 		return r.engine.compactor.compactRanges(ctx, ranges...)
 	}
 	// Pebble leaves deletions in an intermediate level until that level is full.

@@ -10,7 +10,6 @@ import (
 
 	"github.com/driftproof/driftproof/internal/base/hlc"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
-	"github.com/driftproof/driftproof/internal/testing/knownissue"
 )
 
 // measureFileBytes returns the size of the engine's files.
@@ -146,14 +145,15 @@ func TestEstimateSizeCountsSeparatedValuesInSpan(t *testing.T) {
 func TestSmallPurgedTenantReturnsItsSpaceBesideLightWrites(t *testing.T) {
 	t.Parallel()
 	f, blobBytes := newFixtureWithPurgedTenant(t, 6*purgedKeyCount)
-	require.Less(knownissue.ExpectFailure(t), f.reclaimBesideLightWrites(), blobBytes-purgedKeyCount*purgedValueBytes/2)
+	require.Less(t, f.reclaimBesideLightWrites(), blobBytes-purgedKeyCount*purgedValueBytes/2)
+	require.EqualValues(t, busyGarbageRatio, f.getValueSeparationPolicy().TargetGarbageRatio, "after the space has returned")
 }
 
 func TestPurgedTenantReturnsItsSpaceAfterARestartBesideLightWrites(t *testing.T) {
 	t.Parallel()
 	f, blobBytes := newFixtureWithPurgedTenant(t, purgedKeyCount)
 	f.restart()
-	require.Less(knownissue.ExpectFailure(t), f.reclaimBesideLightWrites(), blobBytes-purgedKeyCount*purgedValueBytes/2)
+	require.Less(t, f.reclaimBesideLightWrites(), blobBytes-purgedKeyCount*purgedValueBytes/2)
 }
 
 const purgedKeyCount, purgedValueBytes = 2000, 1000
