@@ -347,6 +347,8 @@ func (n *modelNode) SampleKeys(id keyspace.ShardID) []keyspace.Key {
 	return samples
 }
 
+func (*modelNode) MeasureSize(keyspace.Span, int) (uint64, bool, error) { return 0, false, nil }
+
 func (n *modelNode) EstimateSize(span keyspace.Span) (uint64, error) {
 	return uint64(n.model.computeSize(n.model.decodeBound(span.Start), n.model.decodeBound(span.End))), nil
 }
