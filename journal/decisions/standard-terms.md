@@ -36,7 +36,7 @@ Older journal entries use the left column.
 
 ## Backoff
 
-`task.Backoff` replaces twelve inline doublings. It has no clock and draws no random number. The callers have four kinds of jitter,
+`task.Backoff` replaces thirteen inline doublings. It has no clock and draws no random number. The callers differ in their jitter,
 and one kind for all would have changed the run of every seed.
 
 Seven doublings remain. Elections, recovery queries and moves compute theirs from a count of attempts. The timeouts of the catalog and the router are
