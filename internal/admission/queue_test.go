@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/internal/base/task"
+	"github.com/driftproof/driftproof/internal/testing/knownissue"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -137,7 +138,7 @@ func TestOversizedRequestsOfAllOwnersRunOneAtATime(t *testing.T) {
 // tryUpload transfers requestBytes at a constant rate within duration, and reports whether it was neither refused nor aborted.
 func tryUpload(ctx context.Context, queue *Queue, tenantID uint64, requestBytes int64, duration time.Duration) bool {
 	memory, byteCount := queue.NewRequestReservation(Owner{TenantID: tenantID}, requestBytes)
-	if memory.Acquire(ctx, nil, byteCount, 10*time.Second) != nil {
+	if memory.Acquire(ctx, nil, byteCount, wire.DefaultTimeout) != nil {
 		return false
 	}
 	defer memory.Release()
@@ -157,7 +158,7 @@ func TestSlowTransfersAboveTheCapacityComplete(t *testing.T) {
 		requestBytes int64
 		duration     time.Duration
 	}{
-		{16, 4 << 20, 10 * time.Second}, {4, 4 << 20, 90 * time.Second}, {12, testCapacity / 2, 10 * time.Second},
+		{16, 4 << 20, 20 * time.Second}, {4, 4 << 20, 90 * time.Second}, {12, testCapacity / 2, 20 * time.Second},
 		{2, testCapacity / 2, 90 * time.Second}, {3, 2 * testCapacity, 5 * time.Minute},
 	} {
 		synctest.Test(t, func(t *testing.T) {
@@ -183,7 +184,7 @@ func TestStalledTransferEndsSoonerIfItsMemoryIsNeeded(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			queue, startedAt := NewQueue(testCapacity), time.Now()
 			go func() {
-				time.Sleep(time.Millisecond)
+				time.Sleep(time.Second) // The waiter's timeout ends after stallTimeout.
 				assert.True(t, tryUpload(t.Context(), queue, waiterID, 4<<20, time.Millisecond))
 			}()
 			require.False(t, tryUpload(t.Context(), queue, 1, 4<<20, 24*time.Hour))
@@ -201,6 +202,53 @@ func TestFastBatchIsAdmittedAfterAStalledUploadOfItsTenant(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		require.True(t, tryUpload(t.Context(), queue, 1, testCapacity/2, time.Millisecond))
 	})
+}
+
+func TestFastBatchIsAdmittedAfterASlowUploadOfItsTenant(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue := NewQueue(testCapacity)
+		time.AfterFunc(time.Second, func() { tryUpload(t.Context(), queue, 2, testCapacity/2, 55*time.Second) })
+		tryUpload(t.Context(), queue, 1, testCapacity/2, 6*time.Second)
+		time.Sleep(20 * time.Second)
+		require.True(t, tryUpload(t.Context(), queue, 1, testCapacity/2, time.Millisecond))
+	})
+}
+
+// isAdmittedBesideTwoUploads reports whether a third tenant's request of 128 KiB is admitted, delay after two uploads of duration have begun.
+func isAdmittedBesideTwoUploads(t *testing.T, duration, delay time.Duration) (isAdmitted bool) {
+	synctest.Test(t, func(t *testing.T) {
+		queue := NewQueue(testCapacity)
+		for tenantID := range uint64(2) {
+			go tryUpload(t.Context(), queue, tenantID, testCapacity/3+1, duration)
+		}
+		time.Sleep(delay)
+		isAdmitted = tryUpload(t.Context(), queue, 2, 128<<10, time.Millisecond)
+	})
+	return isAdmitted
+}
+
+func TestSlowBatchesBlockNoOtherTenant(t *testing.T) {
+	require.True(knownissue.ExpectFailure(t), isAdmittedBesideTwoUploads(t, 20*time.Second, 20*time.Second/3))
+}
+
+func TestStalledUploadsBlockNoOtherTenant(t *testing.T) {
+	require.True(knownissue.ExpectFailure(t), isAdmittedBesideTwoUploads(t, 24*time.Hour, time.Millisecond))
+}
+
+func TestOnlyDataFramesKeepATransferOpen(t *testing.T) {
+	const dataFrameBytes, pingFrameBytes = 16 << 10, 17
+	for frameBytes, expected := range map[int64]bool{dataFrameBytes: false, pingFrameBytes: true} {
+		synctest.Test(t, func(t *testing.T) {
+			var sentBytes atomic.Int64
+			var isAborted atomic.Bool
+			defer WatchTransfer(sentBytes.Load, func() bool { return false }, func() { isAborted.Store(true) })()
+			for range 30 {
+				time.Sleep(maxStallTimeout / 10)
+				sentBytes.Add(frameBytes)
+			}
+			require.Equal(t, expected, isAborted.Load(), "with frames of %d bytes", frameBytes)
+		})
+	}
 }
 
 func TestRandomReservationsStayWithinTheCapacity(t *testing.T) {

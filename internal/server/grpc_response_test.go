@@ -50,7 +50,7 @@ func TestSlowConnectionsLeaveMemoryToAFastOneOfTheirOwner(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	var slow []*grpc.ClientConn
-	for range 8 {
+	for range 32 {
 		slow = append(slow, dialSlowConnection(t, fast.Target()))
 	}
 	for range 32 {

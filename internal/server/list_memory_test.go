@@ -12,10 +12,12 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
 	pb "github.com/driftproof/driftproof/api/driftproof/v1"
 	"github.com/driftproof/driftproof/internal/admission"
 	"github.com/driftproof/driftproof/internal/admission/admissiontest"
+	"github.com/driftproof/driftproof/internal/testing/knownissue"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -100,4 +102,28 @@ func TestUnsentGRPCListHoldsOnlyItsEncodedSize(t *testing.T) {
 	require.Len(t, listed.Tenants, listPageCount*listPageLength)
 	require.InDelta(t, listed.SizeVT(), heldBytes/unsentCount, 16<<10)
 	require.Zero(t, config.Account.GetWaitCount())
+}
+
+func TestUnsentGRPCListsLimitOnlyTheirConnection(t *testing.T) {
+	config := newCallerConfig(&largeCatalogCaller{})
+	config.Account = admission.NewAccount(admission.MinCapacity)
+	other := serveGRPC(t, config)
+	slow := dialSlowConnection(t, other.Target())
+	for range 24 {
+		if config.Account.GetWaitCount() > 0 {
+			break
+		}
+		stream, err := slow.NewStream(t.Context(), &grpc.StreamDesc{}, pb.Driftproof_ListTenants_FullMethodName)
+		require.NoError(t, err)
+		require.NoError(t, stream.SendMsg(&pb.ListTenantsRequest{}))
+		queued := make(chan struct{}, 1)
+		go func() {
+			_, _ = stream.Header()
+			queued <- struct{}{}
+		}()
+		require.Eventually(t, func() bool { return len(queued) > 0 || config.Account.GetWaitCount() > 0 }, time.Minute, time.Millisecond)
+	}
+	waitCount := config.Account.GetWaitCount()
+	_, err := pb.NewDriftproofClient(other).ListTenants(t.Context(), &pb.ListTenantsRequest{})
+	require.True(knownissue.ExpectFailure(t), err == nil && config.Account.GetWaitCount() == waitCount, "the list has waited for the other connection: %v", err)
 }

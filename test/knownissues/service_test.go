@@ -42,6 +42,7 @@ func TestTwoNodesServeAfterARebootOnceAFounderIsReplaced(t *testing.T) {
 	require.NoError(t, remaining.PowerOff())
 	harness.RestartNodes(t, f.Cluster, remaining)
 	tenant.RequireContents(t, added, 0, written)
+	tenant.PutKeys(t, remaining, "after-reboot", 10, 16)
 }
 
 func TestKeyGroupStaysWithinItsSizeLimit(t *testing.T) {

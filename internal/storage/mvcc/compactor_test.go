@@ -15,6 +15,7 @@ import (
 	"github.com/driftproof/driftproof/internal/base/hlc"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/storage/diskspace"
+	"github.com/driftproof/driftproof/internal/testing/knownissue"
 )
 
 // The reserve is at most a quarter of the volume, so a full disk has at most a third of its data's size free.
@@ -200,10 +201,10 @@ func TestFullDiskCompactsASmallShareOfGarbage(t *testing.T) {
 	require.Less(t, load.Metrics().Table.Local.LiveSize, initialBytes*97/100)
 }
 
-func TestCompactionFreesSpaceAtTheFloorOfReplication(t *testing.T) {
+func TestCompactionFreesSpaceBelowTheFloorOfReplication(t *testing.T) {
 	t.Parallel()
 	const reserveBytes = 96 << 20
-	space := newLimitedSpace(reserveBytes/8, true)
+	space := newLimitedSpace(reserveBytes/12, true)
 	load := newLimitedLoad(t, space)
 	space.reserveBytes.Store(reserveBytes)
 	require.NoError(t, load.ReclaimSpace(t.Context()))
@@ -234,20 +235,18 @@ func TestCleanerStartsNoCopyThatExceedsTheFreeSpace(t *testing.T) {
 	require.Equal(t, 1, f.cleanWithHost(makeCleanerHost(0)))
 }
 
-// The load overwrites half of the keys and deletes 15%, between two calls of ReclaimSpace. Its flushed tables fit into the free space.
-func TestCompactionsOfPendingSmallValuesStayWithinTheFreeSpace(t *testing.T) {
-	t.Parallel()
+// writePendingSmallValues overwrites half of the keys and deletes 15%, between two calls of ReclaimSpace. Its flushed tables fit into the free space.
+func writePendingSmallValues(t *testing.T) (f *fixture, space *limitedSpace, capacityBytes int64, isExhausted *atomic.Bool) {
 	const batchKeyCount = 8000
-	f := newFixture(t, Options{MemoryBytes: 16 << 20})
+	f = newFixture(t, Options{MemoryBytes: 16 << 20})
 	load := newOverwriteLoad(f, limitedKeyCount, 240)
 	f.sweepAll(testShard, keyspace.FullSpan(), hlc.Max)
 	require.NoError(t, f.compactor.compactRanges(t.Context(), keyRange{[]byte{0}, []byte{0xff, 0}}))
 	require.NoError(t, f.Close())
 
-	capacityBytes := f.measureFileBytes() * 165 / 100
-	space := new(limitedSpace)
+	capacityBytes = f.measureFileBytes() * 165 / 100
+	space, isExhausted = new(limitedSpace), new(atomic.Bool)
 	space.reserveBytes.Store(uint64(capacityBytes / 4))
-	var isExhausted atomic.Bool
 	updateAvailableBytes := func() {
 		byteCount := max(capacityBytes-f.measureFileBytes(), 0)
 		if space.availableBytes.Store(uint64(byteCount)); byteCount == 0 {
@@ -282,6 +281,27 @@ func TestCompactionsOfPendingSmallValuesStayWithinTheFreeSpace(t *testing.T) {
 			return compactions.NumInProgress == 0 || compactions.CancelledCount > cancelledCount
 		}, time.Minute, time.Millisecond)
 	}
+	return f, space, capacityBytes, isExhausted
+}
+
+func TestCompactionsOfPendingSmallValuesStayWithinTheFreeSpace(t *testing.T) {
+	t.Parallel()
+	f, _, capacityBytes, isExhausted := writePendingSmallValues(t)
 	require.Less(t, f.Metrics().Table.Local.LiveSize, uint64(capacityBytes))
 	require.False(t, isExhausted.Load(), "the files exceeded the capacity of %d bytes", capacityBytes)
+}
+
+func TestSweepFreesADiskThatSmallValuesHaveFilled(t *testing.T) {
+	t.Parallel()
+	f, space, capacityBytes, isExhausted := writePendingSmallValues(t)
+	space.isFull.Store(true)
+	f.sweepAll(testShard, keyspace.FullSpan(), hlc.Max)
+	cancelledCount := f.Metrics().Compact.CancelledCount
+	isFreed := func() bool { return f.Metrics().Table.Local.LiveSize < uint64(capacityBytes*3/4) }
+	for deadline := time.Now().Add(time.Minute); !isFreed() && f.Metrics().Compact.CancelledCount < cancelledCount+5; time.Sleep(10 * time.Millisecond) {
+		require.True(t, time.Now().Before(deadline), "no compaction has ended")
+		require.NoError(t, f.ReclaimSpace(t.Context()))
+	}
+	require.True(knownissue.ExpectFailure(t), isFreed() && !isExhausted.Load(),
+		"the tables have %d of %d bytes, and isExhausted is %t", f.Metrics().Table.Local.LiveSize, capacityBytes, isExhausted.Load())
 }

@@ -17,7 +17,7 @@ func checkCallsByName(tenants []*tenant, found *results) {
 		t.records = slices.DeleteFunc(t.records, func(r *history.Record) bool {
 			switch {
 			case !r.IsByName:
-			case r.Kind.IsWrite() && r.IdempotencyID != 0 && r.Outcome() == wire.Code_CODE_INVALID_ARGUMENT && t.mayShareName():
+			case r.Kind.IsWrite() && r.IdempotencyID != 0 && r.Outcome() == wire.Code_CODE_INVALID_ARGUMENT && t.mayShareName(r):
 				return true // A re-created name refuses it before any shard. A read of its value would have no matching write.
 			case r.Kind.IsWrite():
 				t.checkWriteByName(r, found)
@@ -34,9 +34,9 @@ func checkCallsByName(tenants []*tenant, found *results) {
 	}
 }
 
-// mayShareName reports whether another tenant may have had t's name. The creation of a successor may have an unknown outcome.
-func (t *tenant) mayShareName() bool {
-	return t.predecessor != nil || t.successor != nil || t.firstDeletion != nil
+// mayShareName reports whether another tenant may have had t's name before r returned. The creation of a successor may have an unknown outcome.
+func (t *tenant) mayShareName(r *history.Record) bool {
+	return t.predecessor != nil || (t.firstDeletion != nil && !t.options.precedes(r.Returned, t.firstDeletion.Invoked))
 }
 
 // checkWriteByName checks one call, whereas the checks of a key merge the calls that share an idempotency key.

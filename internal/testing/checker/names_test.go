@@ -3,6 +3,7 @@ package checker
 import (
 	"testing"
 
+	"github.com/driftproof/driftproof/internal/testing/history"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -15,6 +16,25 @@ func TestNameRules(t *testing.T) {
 			repeat := b.put("a")
 			first.IdempotencyID, repeat.IdempotencyID, repeat.Digest, repeat.Timestamp = 1, 1, first.Digest, first.Timestamp
 			return func() { repeat.IsByName = true }
+		}},
+		{"repeat by name is refused before the deletion", []Promise{Durability}, func(b *builder) func() {
+			first, early := b.put("a"), b.put("a")
+			b.deleteTenant()
+			late := b.put("a")
+			for _, repeat := range []*history.Record{early, late} {
+				repeat.IsByName, repeat.IdempotencyID, repeat.Digest, repeat.Timestamp = true, 1, first.Digest, first.Timestamp
+			}
+			first.IdempotencyID = 1
+			fail(late, wire.Code_CODE_INVALID_ARGUMENT)
+			return func() { fail(early, wire.Code_CODE_INVALID_ARGUMENT) }
+		}},
+		{"write that was refused by name is visible", []Promise{ExactReads}, func(b *builder) func() {
+			b.deleteTenant()
+			b.createTenant()
+			put := b.put("a")
+			put.IsByName, put.IdempotencyID = true, 1
+			b.get("a", 0, put)
+			return func() { fail(put, wire.Code_CODE_INVALID_ARGUMENT) }
 		}},
 		{"write by name stops at the predecessor's fence", cleanup, func(b *builder) func() {
 			deletion := b.deleteTenant()

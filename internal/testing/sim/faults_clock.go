@@ -68,8 +68,12 @@ func (s *swarm) stepClocks(nodes []*Node, step time.Duration) {
 	}
 }
 
-// holdoverTimeout is the holdover on the slowest monotonic clock, and 12 s for the elections and repairs after it.
-const holdoverTimeout = 80 * time.Second
+const (
+	// holdoverRecoveryTimeout is for the elections and repairs after a holdover.
+	holdoverRecoveryTimeout = 12 * time.Second
+	// holdoverTimeout adds the holdover on the slowest monotonic clock.
+	holdoverTimeout = 68*time.Second + holdoverRecoveryTimeout
+)
 
 // isAwaitingHoldover reports whether a node has started during a holdover, and too few nodes hold the earlier time for it to join that (T6).
 func (c *Cluster) isAwaitingHoldover() bool {

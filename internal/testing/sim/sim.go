@@ -267,7 +267,7 @@ func (c *Cluster) waitForSuccess(description string, attempt func() error) {
 		if err == nil {
 			return
 		}
-		if c.isAwaitingHoldover() {
+		if c.now > deadline-holdoverRecoveryTimeout && c.isAwaitingHoldover() {
 			deadline = max(deadline, c.commonStepAt+holdoverTimeout)
 		}
 		if c.now > deadline {
