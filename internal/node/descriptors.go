@@ -3,9 +3,11 @@ package node
 import (
 	"fmt"
 	"math"
+	"os"
 	"syscall"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sys/unix"
 
 	"github.com/driftproof/driftproof/internal/rpc/connlimit"
 )
@@ -18,6 +20,8 @@ const (
 	// minEngineDescriptors leaves Pebble, which gets two thirds, the 64 tables and 10 other files that it opens whatever its limit is.
 	minEngineDescriptors = 112
 	minDescriptorLimit   = 512
+	// preallocatedDescriptors take 64 KiB of the kernel's memory, and are below the 10,240 that macOS permits by default.
+	preallocatedDescriptors = 8192
 	// memoryPerClientConnection keeps idle connections, of up to about 64 KiB each, within the Go heap's half of --memory.
 	memoryPerClientConnection = 256 << 10
 )
@@ -39,6 +43,21 @@ func readDescriptorLimit() (int, error) {
 		return 0, fmt.Errorf("the limit of open files (ulimit -n) is %d, below the minimum of %d", limit.Cur, minDescriptorLimit)
 	}
 	return int(min(limit.Cur, math.MaxInt32)), nil
+}
+
+// growDescriptorTable makes the kernel allocate the process's table now. Linux otherwise doubles it on demand, and
+// meanwhile blocks every open and accept for an RCU grace period, which was 40 ms (journal/measurements/read-tails.md).
+func growDescriptorTable(descriptorLimit int) error {
+	file, err := os.Open(os.DevNull)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	duplicate, err := unix.FcntlInt(file.Fd(), unix.F_DUPFD_CLOEXEC, min(descriptorLimit, preallocatedDescriptors)-1)
+	if err != nil {
+		return fmt.Errorf("grow the table of open files: %w", err)
+	}
+	return unix.Close(duplicate)
 }
 
 func planDescriptors(descriptorLimit int, memory ByteSize) descriptorPlan {

@@ -70,6 +70,9 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
+	if err := growDescriptorTable(descriptorLimit); err != nil {
+		return err
+	}
 	listeners, err := openListeners(endpoints)
 	if err != nil {
 		return err
