@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// maxRoundInterval is the latency budget: a read waits for one round and a write for four, under a third of their p99 limits.
-	maxRoundInterval = 1500 * time.Microsecond
+	// maxRoundInterval is the latency budget: a current read waits for three rounds and a write for four. See journal/measurements/read-tails.md.
+	maxRoundInterval = 800 * time.Microsecond
 	// minWritesPerRound is for each core. A single client makes at most one write in a commit latency, which is two rounds.
 	minWritesPerRound = 2
 )

@@ -6,7 +6,7 @@ import "time"
 // once it has a share of the outstanding calls. By Little's law, that delays a call by the same share of the mean latency.
 const (
 	// coalescingDivisor is the inverse of that share. A connection with at most this many calls delays none.
-	coalescingDivisor = 4
+	coalescingDivisor = 16
 	// maxCoalescingDelay bounds the wait if calls stop arriving, or the outstanding ones are slow.
 	maxCoalescingDelay = 1500 * time.Microsecond
 )
