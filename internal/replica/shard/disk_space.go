@@ -5,19 +5,20 @@ import (
 
 	"github.com/driftproof/driftproof/internal/base/clusterversion"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/storage/diskspace"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // checkSpace returns the code with which the leader refuses puts, or CODE_OK (S12).
 func (r *Replica) checkSpace() wire.Code {
+	hasFullVoter := slices.ContainsFunc(r.state.Shard.Replicas, func(member *wire.Replica) bool { return member.IsVoter() && r.Member.IsDiskFull(member) })
 	switch {
-	case !slices.ContainsFunc(r.state.Shard.Replicas, func(member *wire.Replica) bool { return member.IsVoter() && r.Member.IsDiskFull(member) }):
-		return wire.Code_CODE_OK
 	// A follower of an earlier build takes new entries whatever its free space is.
-	case r.Member.NeedsFullVoter() || !r.config.VersionGate.IsActive(clusterversion.Extended):
+	case hasFullVoter && (r.Member.NeedsFullVoter() || !r.config.VersionGate.IsActive(clusterversion.Extended)):
 		return wire.Code_CODE_DISK_FULL
-	case r.host.Conditions().IsDiskFull:
-		return wire.Code_CODE_UNAVAILABLE // The leader is about to transfer leadership, and the client repeats the put.
+	// The client repeats the put. By then a full leader has transferred leadership, and another has written its recent entries and memtables.
+	case r.host.Conditions().IsDiskFull || r.host.Space().GetFreeBytes(diskspace.Replication) == 0:
+		return wire.Code_CODE_UNAVAILABLE
 	}
 	return wire.Code_CODE_OK
 }

@@ -24,6 +24,7 @@ import (
 	"github.com/driftproof/driftproof/internal/base/hlc"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/replica/consensus"
+	"github.com/driftproof/driftproof/internal/storage/diskspace"
 	"github.com/driftproof/driftproof/internal/storage/mvcc"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -39,6 +40,8 @@ type Host interface {
 	Reader() *mvcc.Reader
 	// Cache returns the cache that the replica shares with the others of its cycle.
 	Cache() *Cache
+	// Space returns the allocator of the node's volume.
+	Space() *diskspace.Allocator
 	// StartRead executes read on another task.
 	StartRead(read Read)
 	// RequestConfirmation returns a confirmation that passes once one of supporters has shown that its epoch

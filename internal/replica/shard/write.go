@@ -32,6 +32,7 @@ func (r *Replica) proposeWrites() {
 		l.writes = slices.Delete(l.writes, 0, count)
 		if len(p.results) > 0 || len(p.reads) > 0 {
 			p.command.Ceiling = uint64(r.leader.GetCeiling())
+			r.host.Space().RecordAllocation(uint64(p.byteCount))
 			l.propose(p)
 		}
 	}

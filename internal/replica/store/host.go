@@ -9,6 +9,7 @@ import (
 	"github.com/driftproof/driftproof/internal/replica/consensus"
 	"github.com/driftproof/driftproof/internal/replica/lease"
 	"github.com/driftproof/driftproof/internal/replica/shard"
+	"github.com/driftproof/driftproof/internal/storage/diskspace"
 	"github.com/driftproof/driftproof/internal/storage/mvcc"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -67,6 +68,8 @@ func (w *worker) Reader() *mvcc.Reader {
 }
 
 func (w *worker) Cache() *shard.Cache { return w.cache }
+
+func (w *worker) Space() *diskspace.Allocator { return w.store.config.Space }
 
 func (w *worker) GetWatermarkLimit(span keyspace.Span) hlc.Timestamp {
 	return w.store.safePoints.effective.Load().getLimit(span)

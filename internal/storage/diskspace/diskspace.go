@@ -32,7 +32,7 @@ type Class int
 const (
 	// Optional work never makes the disk full: a new replica, or log that is kept for other nodes.
 	Optional Class = iota
-	// Replication keeps a voter current. Below its floor the node's followers are paused.
+	// Replication keeps a voter current. Below its floor the node's followers are paused, and its leaders take no puts.
 	Replication
 	// Quorum is replication that the shard's majority needs, or that has no puts.
 	Quorum
@@ -132,10 +132,13 @@ func (a *Allocator) GetFreeBytes(class Class) uint64 {
 func (a *Allocator) Allocate(class Class, byteCount uint64) bool {
 	fits := byteCount <= a.GetFreeBytes(class)
 	if fits {
-		a.allocatedBytes.Add(byteCount)
+		a.RecordAllocation(byteCount)
 	}
 	return fits
 }
+
+// RecordAllocation counts byteCount bytes of log entries, for a writer that has checked GetFreeBytes before it knew their size.
+func (a *Allocator) RecordAllocation(byteCount uint64) { a.allocatedBytes.Add(byteCount) }
 
 // ReadFreeBytes asks the file system what class may take now. It is for a writer of large files, which calls it between its writes.
 // Sample reports a failure of the file system.

@@ -33,6 +33,10 @@ type compactor struct {
 	creditBytes, bufferedBytes atomic.Int64
 	// copyingBytes bounds the output of the blob file rewrites and of the cleaner's round in progress.
 	copyingBytes atomic.Int64
+	// hasUnusedOutput is set while the tables of an unfinished or cancelled compaction may take space.
+	hasUnusedOutput atomic.Bool
+	// isFlushStarting is set from the start of a flush until it creates its first file.
+	isFlushStarting atomic.Bool
 }
 
 // hasSpaceToCompact reports whether a copy of all tables that a compaction of keys may read would fit.

@@ -12,6 +12,8 @@ import (
 const (
 	// compactionRetryDelay precedes the cancellation of a compaction, which Pebble starts again at once.
 	compactionRetryDelay = time.Second
+	// flushSpaceTimeout covers the cancellation of a compaction and the deletion of its output.
+	flushSpaceTimeout, flushSpacePollInterval = 3 * compactionRetryDelay, 10 * time.Millisecond
 	// maxCreditBytes bounds the writes of compactions between two reads of the free space.
 	maxCreditBytes = 256 << 10
 )
@@ -44,6 +46,24 @@ func waitForSpace(hasSpace func() bool) error {
 	return pebble.ErrCancelledCompaction
 }
 
+// waitForFlushSpace delays a flush that does not fit beside a compaction's output. That compaction may have taken the space
+// before the memtable was filled, and is cancelled now that the memtable counts as written. A flush itself cannot be refused.
+func (c *compactor) waitForFlushSpace() {
+	for remaining := flushSpaceTimeout; c.hasUnusedOutput.Load() && c.readFreeBytes() <= uint64(c.bufferedBytes.Load()); remaining -= flushSpacePollInterval {
+		if remaining <= 0 {
+			c.hasUnusedOutput.Store(false)
+			return
+		}
+		time.Sleep(flushSpacePollInterval) //nolint:forbidigo // This is a goroutine of Pebble, which the simulator does not schedule.
+	}
+}
+
+func (c *compactor) finishCompaction(info pebble.CompactionInfo) {
+	if info.Err == nil {
+		c.hasUnusedOutput.Store(false)
+	}
+}
+
 // renewCredit reports whether byteCount bytes fit. The credit is half of the rest, because other writers share that.
 func (c *compactor) renewCredit(byteCount int64) bool {
 	restBytes := int64(min(c.readFreeBytes(), math.MaxInt64)) - c.bufferedBytes.Load() - byteCount
@@ -68,6 +88,7 @@ func (f *compactionFile) Write(data []byte) (int, error) {
 			return 0, err
 		}
 	}
+	c.hasUnusedOutput.Store(true)
 	defer func() { f.setBufferedBytes(f.buffer.Buffered()) }()
 	return f.tableFile.Write(data)
 }

@@ -69,3 +69,21 @@ func TestCompactionWithoutSpaceIsCancelledAndRepeated(t *testing.T) {
 		require.Equal(t, source.computeChecksum(hlc.Max), f.computeChecksum(hlc.Max))
 	}
 }
+
+func TestFlushWaitsForTheSpaceOfACompactionsOutput(t *testing.T) {
+	t.Parallel()
+	load, _, capacityBytes, isExhausted := writePendingSmallValues(t)
+	require.Eventually(t, func() bool {
+		bufferedBytes := uint64(load.compactor.bufferedBytes.Load())
+		return bufferedBytes > 0 && load.compactor.readFreeBytes() < bufferedBytes+16<<10
+	}, time.Minute, time.Millisecond, "no compaction has taken the free space")
+	load.write(func(batch *Batch) {
+		for number := 1; number <= 1600; number++ {
+			load.putVersion(batch, number, false)
+		}
+	})
+	cancelledCount := load.Metrics().Compact.CancelledCount
+	require.NoError(t, load.Flush())
+	require.Eventually(t, func() bool { return load.Metrics().Compact.CancelledCount > cancelledCount }, time.Minute, time.Millisecond)
+	require.False(t, isExhausted.Load(), "the files exceeded the capacity of %d bytes", capacityBytes)
+}

@@ -236,10 +236,10 @@ func TestCleanerStartsNoCopyThatExceedsTheFreeSpace(t *testing.T) {
 }
 
 // writePendingSmallValues overwrites half of the keys and deletes 15%, between two calls of ReclaimSpace. Its flushed tables fit into the free space.
-func writePendingSmallValues(t *testing.T) (f *fixture, space *limitedSpace, capacityBytes int64, isExhausted *atomic.Bool) {
+func writePendingSmallValues(t *testing.T) (load *overwriteLoad, space *limitedSpace, capacityBytes int64, isExhausted *atomic.Bool) {
 	const batchKeyCount = 8000
-	f = newFixture(t, Options{MemoryBytes: 16 << 20})
-	load := newOverwriteLoad(f, limitedKeyCount, 240)
+	f := newFixture(t, Options{MemoryBytes: 16 << 20})
+	load = newOverwriteLoad(f, limitedKeyCount, 240)
 	f.sweepAll(testShard, keyspace.FullSpan(), hlc.Max)
 	require.NoError(t, f.compactor.compactRanges(t.Context(), keyRange{[]byte{0}, []byte{0xff, 0}}))
 	require.NoError(t, f.Close())
@@ -281,7 +281,7 @@ func writePendingSmallValues(t *testing.T) (f *fixture, space *limitedSpace, cap
 			return compactions.NumInProgress == 0 || compactions.CancelledCount > cancelledCount
 		}, time.Minute, time.Millisecond)
 	}
-	return f, space, capacityBytes, isExhausted
+	return load, space, capacityBytes, isExhausted
 }
 
 func TestCompactionsOfPendingSmallValuesStayWithinTheFreeSpace(t *testing.T) {

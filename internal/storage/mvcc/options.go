@@ -114,9 +114,11 @@ func (e *Engine) makePebbleOptions() *pebble.Options {
 			FlushBegin: func(pebble.FlushInfo) {
 				e.reclaimer.unflushedBytes.Store(0)
 				e.separated.unflushedBytes.Store(0)
+				e.compactor.isFlushStarting.Store(true)
 				e.pendingWork.flushing.Store(e.pendingWork.committed.Load())
 			},
 			FlushEnd:             func(pebble.FlushInfo) { e.pendingWork.flushed.Store(e.pendingWork.flushing.Load()) },
+			CompactionEnd:        e.compactor.finishCompaction,
 			ManifestCreated:      e.activateManifest,
 			BlobFileRewriteBegin: e.beginRewrite,
 			BlobFileRewriteEnd:   e.finishRewrite,

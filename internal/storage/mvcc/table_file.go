@@ -25,6 +25,9 @@ func (fs *tableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 			return nil, err
 		}
 	}
+	if category == flushCategory && fs.compactor.isFlushStarting.Swap(false) {
+		fs.compactor.waitForFlushSpace()
+	}
 	file, err := fs.FS.Create(name, category)
 	if err != nil || !isTableOrBlobFile(name) {
 		return file, err

@@ -181,3 +181,30 @@ func TestBriefStallBesideAFullNodeRefusesNoPut(t *testing.T) {
 		}
 	})
 }
+
+// The writers offer twice the capacity between two samples of the free space.
+func TestPutsOfALeaderDoNotExhaustItsDisk(t *testing.T) {
+	const freeBytes, writerCount, putCount = 8 << 20, 16, 16
+	runScenario(t, Config{}, func(c *Cluster) {
+		client, tenant, leader := createTenantWithKey(c)
+		capacityBytes := leader.disk.measureUsedBytes() + freeBytes
+		isExhausted, removeLimit := limitDiskCapacity(leader, capacityBytes)
+		defer removeLimit()
+		c.Sleep(time.Second)
+		servedCount, finishedCount := 0, 0
+		for writer := range writerCount {
+			c.Go(func() {
+				defer func() { finishedCount++ }()
+				writerClient := client.clone()
+				for index := 0; index < putCount && writerClient.Write(tenant, fmt.Sprint(writer, "/", index), Write{PaddingBytes: 64 << 10}).IsServed(); index++ {
+					servedCount++
+				}
+			})
+		}
+		c.WaitUntil("the writers finish", func() bool { return finishedCount == writerCount })
+		leader.FlushEngine()
+		c.Sleep(time.Second)
+		require.False(c, isExhausted.Load(), "the node wrote more than its capacity of %d bytes", capacityBytes)
+		require.Equal(c, writerCount*putCount, servedCount)
+	})
+}
