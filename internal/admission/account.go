@@ -2,7 +2,8 @@
 //
 // One rule bounds every owner: after an admission it holds no more than remains free. An owner that holds nothing needs only its
 // own bytes. So a tenant alone gets half, however long it keeps them, and the next one always finds room. Nobody needs to be aborted
-// for being slow. Owners that wait are served by deficit round robin. journal/decisions/admission-queue.md has the alternatives.
+// for being slow. Two owners can fill a queue with the largest requests, so it also has a reserve for smaller ones.
+// Owners that wait are served by deficit round robin. journal/decisions/admission-queue.md has the alternatives.
 package admission
 
 import "github.com/driftproof/driftproof/internal/wire"
@@ -16,18 +17,24 @@ const (
 	MinCapacity = 32 << 20
 	// requestWeight counts a request against a response, because a node also holds the writes of the two leaders that it follows.
 	requestWeight = 3
+	// A queue for large data has a reserve of its capacity divided by reserveDivisor.
+	reserveDivisor = 8
 )
 
 // Account divides the memory for requests and responses in progress. A holder of Small may wait for one of the
 // others, and a holder of Calls for the Streams of another node. With one pool, two full nodes would wait for each other.
 type Account struct {
-	// Small has half of the capacity. Calls has a quarter for the large data of HTTP and gRPC, and Streams one for that of the batched protocol.
+	// Calls has a quarter of the capacity for the large data of HTTP and gRPC, and Streams one for that of the batched protocol.
+	// Small has what those and their reserves leave.
 	Small, Calls, Streams *Queue
 }
 
 // NewAccount returns an account of capacity bytes in all.
 func NewAccount(capacity int64) *Account {
-	return &Account{Small: NewQueue(capacity / 2), Calls: NewQueue(capacity / 4), Streams: NewQueue(capacity / 4)}
+	reserveCapacity := capacity / 4 / reserveDivisor
+	account := &Account{Small: NewQueue(capacity/2 - 2*reserveCapacity), Calls: NewQueue(capacity / 4), Streams: NewQueue(capacity / 4)}
+	account.Calls.reserveCapacity, account.Streams.reserveCapacity = reserveCapacity, reserveCapacity
+	return account
 }
 
 // GetWaitCount returns how many reservations have had to wait.

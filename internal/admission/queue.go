@@ -13,12 +13,14 @@ const maxTurnLength = 4
 
 // Queue shares a number of bytes between owners. It is safe for concurrent use.
 type Queue struct {
-	capacity  int64
-	waitCount atomic.Uint64
+	capacity int64
+	// reserveCapacity is in addition to capacity. The largest requests do not fit it, so no number of slow ones exhausts it.
+	reserveCapacity int64
+	waitCount       atomic.Uint64
 
 	mutex sync.Mutex
-	// heldBytes <= capacity.
-	heldBytes int64
+	// heldBytes <= capacity, and heldReserveBytes <= reserveCapacity.
+	heldBytes, heldReserveBytes int64
 	// shares has the owners that hold bytes or wait. waitingShares has those that wait.
 	shares        map[Owner]*share
 	waitingShares []*share
@@ -26,7 +28,7 @@ type Queue struct {
 	connectionBytes map[connectionKey]int64
 	// hasOversized is set while an oversized reservation holds bytes.
 	hasOversized bool
-	// isBlocked is set while it is the turn of a waiter that does not fit yet. Nobody passes it.
+	// isBlocked is set while it is the turn of a waiter that does not fit yet. Others get only the reserve.
 	isBlocked bool
 	// exhaustedAt is when an owner that held nothing last found no room.
 	exhaustedAt time.Time
@@ -63,10 +65,13 @@ func NewQueue(capacity int64) *Queue {
 	return &Queue{capacity: capacity, shares: map[Owner]*share{}, connectionBytes: map[connectionKey]int64{}}
 }
 
+// GetReserveCapacity returns the bytes beyond the capacity that only owners without another reservation can get.
+func (q *Queue) GetReserveCapacity() int64 { return q.reserveCapacity }
+
 func (q *Queue) getHeldBytes() int64 {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return q.heldBytes
+	return q.heldBytes + q.heldReserveBytes
 }
 
 // getMaxCharge bounds one reservation, so that it always fits beside what one other owner holds.
@@ -112,7 +117,7 @@ func (q *Queue) hasRoom(s *share, r *Reservation, byteCount int64) bool {
 	if q.awaitsOversized(r) {
 		return false
 	}
-	freeBytes := q.capacity - q.heldBytes + r.byteCount - byteCount
+	freeBytes := q.capacity - q.heldBytes + r.byteCount - r.reserveBytes - byteCount
 	if s.heldBytes == r.byteCount {
 		return freeBytes >= 0
 	}
@@ -123,12 +128,21 @@ func (q *Queue) hasRoom(s *share, r *Reservation, byteCount int64) bool {
 	return ownedBytes <= freeBytes
 }
 
+// fitsReserve reports whether r is the only reservation of s, and with byteCount bytes would leave as many free in the reserve.
+func (q *Queue) fitsReserve(s *share, r *Reservation, byteCount int64) bool {
+	return s.heldBytes == r.byteCount && 2*byteCount <= q.reserveCapacity-q.heldReserveBytes+r.reserveBytes
+}
+
 func (q *Queue) tryGrow(s *share, r *Reservation, byteCount int64) bool {
-	if q.isBlocked || len(s.waiters) > 0 || !q.hasRoom(s, r, byteCount) {
+	needsReserve := q.isBlocked || !q.hasRoom(s, r, byteCount)
+	if len(s.waiters) > 0 || (needsReserve && !q.fitsReserve(s, r, byteCount)) {
 		q.recordRefusal(s, r)
 		return false
 	}
-	q.setBytes(s, r, byteCount)
+	hasChangedPool := needsReserve != (r.reserveBytes > 0) && r.byteCount > 0
+	if q.setBytes(s, r, byteCount, needsReserve); hasChangedPool {
+		q.admitWaiters()
+	}
 	return true
 }
 
@@ -138,9 +152,13 @@ func (q *Queue) recordRefusal(s *share, r *Reservation) {
 	}
 }
 
-func (q *Queue) setBytes(s *share, r *Reservation, byteCount int64) {
-	addedBytes := byteCount - r.byteCount
-	r.byteCount, s.heldBytes, q.heldBytes = byteCount, s.heldBytes+addedBytes, q.heldBytes+addedBytes
+func (q *Queue) setBytes(s *share, r *Reservation, byteCount int64, isInReserve bool) {
+	addedBytes, addedReserveBytes := byteCount-r.byteCount, -r.reserveBytes
+	if isInReserve {
+		addedReserveBytes += byteCount
+	}
+	r.byteCount, s.heldBytes, q.heldBytes = byteCount, s.heldBytes+addedBytes, q.heldBytes+addedBytes-addedReserveBytes
+	r.reserveBytes, q.heldReserveBytes = r.reserveBytes+addedReserveBytes, q.heldReserveBytes+addedReserveBytes
 	if r.isOversized {
 		q.hasOversized = byteCount > 0
 	}
@@ -172,11 +190,19 @@ func (q *Queue) admitWaiters() {
 		for _, s := range q.waitingShares {
 			s.deficitBytes = min(s.deficitBytes+roundCount, q.getMaxCharge())
 		}
-		if !q.hasRoom(next, first.reservation, first.byteCount) {
-			return
+		needsReserve := !q.hasRoom(next, first.reservation, first.byteCount)
+		if needsReserve {
+			index := slices.IndexFunc(q.waitingShares, func(s *share) bool {
+				return q.fitsReserve(s, s.waiters[0].reservation, s.waiters[0].byteCount)
+			})
+			if index < 0 {
+				return
+			}
+			next = q.waitingShares[index]
+			first = next.waiters[0]
 		}
-		q.setBytes(next, first.reservation, first.byteCount)
-		next.deficitBytes -= first.byteCount
+		q.setBytes(next, first.reservation, first.byteCount, needsReserve)
+		next.deficitBytes = max(next.deficitBytes-first.byteCount, 0)
 		next.turnLength++
 		q.removeWaiter(next, 0)
 		close(first.admitted)

@@ -214,25 +214,52 @@ func TestFastBatchIsAdmittedAfterASlowUploadOfItsTenant(t *testing.T) {
 	})
 }
 
-// isAdmittedBesideTwoUploads reports whether a third tenant's request of 128 KiB is admitted, delay after two uploads of duration have begun.
-func isAdmittedBesideTwoUploads(t *testing.T, duration, delay time.Duration) (isAdmitted bool) {
+// isAdmittedBesideTwoUploads reports whether another tenant's three concurrent requests of requestBytes are admitted, delay after two uploads of duration have begun.
+func isAdmittedBesideTwoUploads(t *testing.T, duration, delay time.Duration, requestBytes int64) bool {
+	var isRefused atomic.Bool
 	synctest.Test(t, func(t *testing.T) {
-		queue := NewQueue(testCapacity)
+		queue := NewAccount(4 * testCapacity).Calls
 		for tenantID := range uint64(2) {
 			go tryUpload(t.Context(), queue, tenantID, testCapacity/3+1, duration)
 		}
 		time.Sleep(delay)
-		isAdmitted = tryUpload(t.Context(), queue, 2, 128<<10, time.Millisecond)
+		var requests sync.WaitGroup
+		for range 3 {
+			requests.Go(func() {
+				if !tryUpload(t.Context(), queue, 2, requestBytes, time.Millisecond) {
+					isRefused.Store(true)
+				}
+			})
+		}
+		requests.Wait()
 	})
-	return isAdmitted
+	return !isRefused.Load()
 }
 
 func TestSlowBatchesBlockNoOtherTenant(t *testing.T) {
-	require.True(knownissue.ExpectFailure(t), isAdmittedBesideTwoUploads(t, 20*time.Second, 20*time.Second/3))
+	require.True(t, isAdmittedBesideTwoUploads(t, 20*time.Second, 20*time.Second/3, 128<<10))
 }
 
 func TestStalledUploadsBlockNoOtherTenant(t *testing.T) {
-	require.True(knownissue.ExpectFailure(t), isAdmittedBesideTwoUploads(t, 24*time.Hour, time.Millisecond))
+	require.True(t, isAdmittedBesideTwoUploads(t, 24*time.Hour, time.Millisecond, 128<<10))
+}
+
+func TestWaitingUploadsDelayNoRequestThatFitsTheReserve(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue := NewAccount(4 * testCapacity).Calls
+		for tenantID := range uint64(8) {
+			go tryUpload(t.Context(), queue, tenantID, 4<<20, time.Minute)
+		}
+		synctest.Wait()
+		require.True(t, new(queue.NewReservation(Owner{TenantID: 8}, nil)).TryResize(testCapacity/16))
+		require.False(t, new(queue.NewReservation(Owner{TenantID: 8}, nil)).TryResize(1), "an owner has one reservation in the reserve")
+		require.False(t, new(queue.NewReservation(Owner{TenantID: 9}, nil)).TryResize(testCapacity/32+1))
+		require.True(t, new(queue.NewReservation(Owner{TenantID: 9}, nil)).TryResize(testCapacity/32))
+	})
+}
+
+func TestStalledUploadsBlockNoRequestAboveTheReserve(t *testing.T) {
+	require.True(knownissue.ExpectFailure(t), isAdmittedBesideTwoUploads(t, 24*time.Hour, time.Millisecond, 1<<20))
 }
 
 func TestOnlyDataFramesKeepATransferOpen(t *testing.T) {
@@ -252,8 +279,12 @@ func TestOnlyDataFramesKeepATransferOpen(t *testing.T) {
 }
 
 func TestRandomReservationsStayWithinTheCapacity(t *testing.T) {
+	checkRandomReservations(t, NewQueue(testCapacity), testCapacity)
+	checkRandomReservations(t, NewAccount(4*testCapacity).Calls, testCapacity+testCapacity/reserveDivisor)
+}
+
+func checkRandomReservations(t *testing.T, queue *Queue, maxBytes int64) {
 	synctest.Test(t, func(t *testing.T) {
-		queue := NewQueue(testCapacity)
 		var callers sync.WaitGroup
 		for seed := range uint64(50) {
 			callers.Go(func() {
@@ -262,7 +293,7 @@ func TestRandomReservationsStayWithinTheCapacity(t *testing.T) {
 					memory := queue.NewReservation(Owner{TenantID: random.Uint64N(5)}, random.IntN(3))
 					if memory.Acquire(t.Context(), random.IntN(3), 1+random.Int64N(testCapacity>>random.IntN(8)), time.Duration(random.IntN(50))*time.Millisecond) == nil {
 						memory.TryResize(random.Int64N(testCapacity >> random.IntN(8)))
-						assert.LessOrEqual(t, queue.getHeldBytes(), int64(testCapacity))
+						assert.LessOrEqual(t, queue.getHeldBytes(), maxBytes)
 						time.Sleep(time.Millisecond)
 					}
 					memory.Release()
@@ -272,6 +303,7 @@ func TestRandomReservationsStayWithinTheCapacity(t *testing.T) {
 		callers.Wait()
 		require.Zero(t, queue.heldBytes)
 		require.Empty(t, queue.shares)
+		require.Zero(t, queue.heldReserveBytes)
 		require.Empty(t, queue.waitingShares)
 		require.Empty(t, queue.connectionBytes)
 		require.False(t, queue.isBlocked)

@@ -15,8 +15,8 @@ type Reservation struct {
 	connection any
 	// isOversized is set for a request that takes far more memory than it can be charged. Only one such runs at a time.
 	isOversized bool
-	// byteCount is guarded by queue.mutex.
-	byteCount int64
+	// byteCount and reserveBytes are guarded by queue.mutex. reserveBytes is byteCount if they are in the queue's reserve, and otherwise 0.
+	byteCount, reserveBytes int64
 }
 
 // NewReservation returns an empty reservation. connection is comparable. Unless it is nil, the rule for owners
@@ -30,7 +30,7 @@ func (q *Queue) NewRequestReservation(owner Owner, requestBytes int64) (_ Reserv
 	return Reservation{queue: q, owner: owner, isOversized: requestBytes > max(q.getMaxCharge(), MinCapacity/4)}, requestWeight * requestBytes
 }
 
-// TryResize reports whether r now holds byteCount bytes. It never waits, passes no waiter, and always succeeds in shrinking.
+// TryResize reports whether r now holds byteCount bytes. It never waits, takes no bytes that a waiter could use, and always succeeds in shrinking.
 func (r *Reservation) TryResize(byteCount int64) bool {
 	q := r.queue
 	byteCount = min(byteCount, q.getMaxCharge())
@@ -44,7 +44,7 @@ func (r *Reservation) TryResize(byteCount int64) bool {
 	if byteCount > r.byteCount {
 		return q.tryGrow(s, r, byteCount)
 	}
-	q.setBytes(s, r, byteCount)
+	q.setBytes(s, r, byteCount, r.reserveBytes > 0)
 	q.admitWaiters()
 	return true
 }

@@ -102,6 +102,8 @@ func TestAccountCoversBothProtocols(t *testing.T) {
 	admissiontest.RequireReleased(t, config.Account)
 	admissiontest.FillShare(t, config.Account.Calls, admission.Owner{TenantID: 1})
 	others := config.Account.Calls.NewReservation(admission.Owner{TenantID: 2}, nil)
+	require.True(t, others.TryResize(128<<20))
+	admissiontest.FillReserve(t, config.Account.Calls)
 	require.True(t, others.TryResize(126<<20))
 	requireError(t, serveRequest(handler, "POST", multiGetTarget, threeLargeKeys), 429, "overloaded")
 	require.Equal(t, codes.OK, getCode(api.Get(t.Context(), getLarge)))
