@@ -298,6 +298,7 @@
 - [Slow downloads above the memory budget abort each other](bugs/slow-downloads-abort-each-other.md)
 - [On slow links, a node that had been away never rejoined its data shards](bugs/slow-links-keep-peer-excluded.md)
 - [A slow peer did not contest a wrong clock at a start](bugs/slow-peer-does-not-contest-boot-clock.md)
+- [Slow transfers kept others from the memory for large data](bugs/slow-transfers-fill-a-queue.md)
 - [Slow uploads above the memory budget aborted each other](bugs/slow-uploads-abort-each-other.md)
 - [Small Raft snapshots exhausted a full disk's reserve](bugs/small-snapshots-exhaust-reserve.md)
 - [A common error in small steps reached the timestamps at once](bugs/small-steps-skip-holdover.md)

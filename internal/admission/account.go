@@ -31,10 +31,15 @@ type Account struct {
 
 // NewAccount returns an account of capacity bytes in all.
 func NewAccount(capacity int64) *Account {
-	reserveCapacity := capacity / 4 / reserveDivisor
-	account := &Account{Small: NewQueue(capacity/2 - 2*reserveCapacity), Calls: NewQueue(capacity / 4), Streams: NewQueue(capacity / 4)}
-	account.Calls.reserveCapacity, account.Streams.reserveCapacity = reserveCapacity, reserveCapacity
-	return account
+	calls, streams := newLargeDataQueue(capacity/4), newLargeDataQueue(capacity/4)
+	return &Account{Small: NewQueue(capacity/2 - calls.reserveCapacity - streams.reserveCapacity), Calls: calls, Streams: streams}
+}
+
+// newLargeDataQueue lets one connection hold two fifths of capacity instead of a third, because few large results fit at all.
+func newLargeDataQueue(capacity int64) *Queue {
+	queue := NewQueue(capacity)
+	queue.reserveCapacity, queue.connectionDivisor = capacity/reserveDivisor, 2
+	return queue
 }
 
 // GetWaitCount returns how many reservations have had to wait.

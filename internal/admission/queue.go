@@ -16,7 +16,9 @@ type Queue struct {
 	capacity int64
 	// reserveCapacity is in addition to capacity. The largest requests do not fit it, so no number of slow ones exhausts it.
 	reserveCapacity int64
-	waitCount       atomic.Uint64
+	// A connection's bytes, divided by connectionDivisor, count once more against its own reservations.
+	connectionDivisor int64
+	waitCount         atomic.Uint64
 
 	mutex sync.Mutex
 	// heldBytes <= capacity, and heldReserveBytes <= reserveCapacity.
@@ -62,7 +64,7 @@ type waiter struct {
 
 // NewQueue returns a queue of capacity bytes.
 func NewQueue(capacity int64) *Queue {
-	return &Queue{capacity: capacity, shares: map[Owner]*share{}, connectionBytes: map[connectionKey]int64{}}
+	return &Queue{capacity: capacity, connectionDivisor: 1, shares: map[Owner]*share{}, connectionBytes: map[connectionKey]int64{}}
 }
 
 // GetReserveCapacity returns the bytes beyond the capacity that only owners without another reservation can get.
@@ -123,7 +125,7 @@ func (q *Queue) hasRoom(s *share, r *Reservation, byteCount int64) bool {
 	}
 	ownedBytes := s.heldBytes - r.byteCount + byteCount
 	if r.connection != nil {
-		ownedBytes += q.connectionBytes[connectionKey{s, r.connection}] - r.byteCount
+		ownedBytes += (q.connectionBytes[connectionKey{s, r.connection}] - r.byteCount) / q.connectionDivisor
 	}
 	return ownedBytes <= freeBytes
 }
@@ -133,9 +135,28 @@ func (q *Queue) fitsReserve(s *share, r *Reservation, byteCount int64) bool {
 	return s.heldBytes == r.byteCount && 2*byteCount <= q.reserveCapacity-q.heldReserveBytes+r.reserveBytes
 }
 
+// awaitsOwnConnection reports whether the rule excludes w while its connection holds bytes. It then delays no other connection.
+func (q *Queue) awaitsOwnConnection(s *share, w *waiter) bool {
+	return q.connectionBytes[connectionKey{s, w.reservation.connection}] > 0 && !q.hasRoom(s, w.reservation, w.byteCount)
+}
+
+// findNextWaiter returns the index of the first waiter of the first connection that does not await its own bytes, or -1.
+func (q *Queue) findNextWaiter(s *share) int {
+	for index, current := range s.waiters {
+		if (index == 0 || s.waiters[index-1].connection != current.connection) && !q.awaitsOwnConnection(s, current) {
+			return index
+		}
+	}
+	return -1
+}
+
+func (q *Queue) hasPrecedingWaiter(s *share, r *Reservation) bool {
+	return q.findNextWaiter(s) >= 0 || slices.ContainsFunc(s.waiters, func(w *waiter) bool { return w.reservation.connection == r.connection })
+}
+
 func (q *Queue) tryGrow(s *share, r *Reservation, byteCount int64) bool {
 	needsReserve := q.isBlocked || !q.hasRoom(s, r, byteCount)
-	if len(s.waiters) > 0 || (needsReserve && !q.fitsReserve(s, r, byteCount)) {
+	if q.hasPrecedingWaiter(s, r) || (needsReserve && !q.fitsReserve(s, r, byteCount)) {
 		q.recordRefusal(s, r)
 		return false
 	}
@@ -177,6 +198,9 @@ func (q *Queue) admitWaiters() {
 	for {
 		var next *share
 		for _, s := range q.waitingShares {
+			if index := q.findNextWaiter(s); index > 0 {
+				s.waiters, s.turnLength = slices.Concat(s.waiters[index:], s.waiters[:index]), 0
+			}
 			first := s.waiters[0]
 			isEligible := (s.heldBytes == 0 && !q.awaitsOversized(first.reservation)) || q.hasRoom(s, first.reservation, first.byteCount)
 			if isEligible && (next == nil || countMissingBytes(s) < countMissingBytes(next)) {

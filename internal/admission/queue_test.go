@@ -55,6 +55,21 @@ func TestSlowConnectionsLeaveRoomToAFastOneOfTheirOwner(t *testing.T) {
 	require.GreaterOrEqual(t, fillShare(queue, 2, "other", 4<<10), int64(2<<20))
 }
 
+func TestConnectionThatWaitsForItsOwnBytesDelaysNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const resultBytes = 512 << 10
+		queue, owner := NewAccount(4*testCapacity).Calls, Owner{TenantID: 1}
+		fillShare(queue, 1, "slow", resultBytes)
+		waitForSlow := new(queue.NewReservation(owner, "slow")).Enqueue("slow", resultBytes, time.Minute)
+		first := queue.NewReservation(owner, "fast")
+		require.True(t, first.TryResize(3*resultBytes))
+		waitForFast := new(queue.NewReservation(owner, "fast")).Enqueue("fast", 3*resultBytes, time.Minute)
+		first.Release()
+		require.NoError(t, waitForFast(t.Context()))
+		require.Error(t, waitForSlow(t.Context()))
+	})
+}
+
 // flood is one tenant's callers, each of which holds byteCount for a millisecond and then asks again.
 type flood struct{ callerCount, byteCount int64 }
 

@@ -38,7 +38,7 @@ func newCallMemory(account *admission.Account, connection *connlimit.Connection,
 	if owner := principal.GetMemoryOwner(); owner != nil {
 		m.owner, m.mayChooseTenant = *owner, false
 	}
-	m.small, m.large = account.Small.NewReservation(m.owner.WithClass(class), connection), account.Calls.NewReservation(m.owner, nil)
+	m.small, m.large = account.Small.NewReservation(m.owner.WithClass(class), connection), account.Calls.NewReservation(m.owner, connection)
 	return m
 }
 
@@ -46,7 +46,7 @@ func newCallMemory(account *admission.Account, connection *connlimit.Connection,
 func (m *callMemory) setTenant(name string) {
 	if m.mayChooseTenant && m.largeBytes == 0 {
 		m.owner.TenantName = name
-		m.large = m.account.Calls.NewReservation(m.owner, nil)
+		m.large = m.account.Calls.NewReservation(m.owner, m.connection)
 	}
 }
 

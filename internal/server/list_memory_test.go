@@ -17,7 +17,6 @@ import (
 	pb "github.com/driftproof/driftproof/api/driftproof/v1"
 	"github.com/driftproof/driftproof/internal/admission"
 	"github.com/driftproof/driftproof/internal/admission/admissiontest"
-	"github.com/driftproof/driftproof/internal/testing/knownissue"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -125,5 +124,5 @@ func TestUnsentGRPCListsLimitOnlyTheirConnection(t *testing.T) {
 	}
 	waitCount := config.Account.GetWaitCount()
 	_, err := pb.NewDriftproofClient(other).ListTenants(t.Context(), &pb.ListTenantsRequest{})
-	require.True(knownissue.ExpectFailure(t), err == nil && config.Account.GetWaitCount() == waitCount, "the list has waited for the other connection: %v", err)
+	require.True(t, err == nil && config.Account.GetWaitCount() == waitCount, "the list has waited for the other connection: %v", err)
 }

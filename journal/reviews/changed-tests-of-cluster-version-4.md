@@ -6,7 +6,7 @@ Of the renames after `13da73a`, it read only the lines that changed more than na
 
 ## Weaker, and the product fails the strict form
 
-The first four are known issues now, each with a test that is expected to fail.
+The first four became known issues, each with a test that is expected to fail. The second, and most of the first, [were then fixed](../bugs/slow-transfers-fill-a-queue.md).
 
 | Change | What the strict form shows |
 | --- | --- |
