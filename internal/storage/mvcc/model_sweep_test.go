@@ -69,14 +69,21 @@ func (n *modelNode) checkScan(t *rapid.T, state modelShard, tenant keyspace.Tena
 	})
 }
 
-// splitBatches replaces series by one that has a batch for each write.
+// splitBatches replaces series by one that has a batch for each write. Only the remainder of a partly consumed
+// record stays in the batch of that record's deletion, if the sweep has put it there.
 func (n *modelNode) splitBatches(series batchSeries) (split batchSeries) {
 	defer series.discard()
 	for _, batch := range series {
+		followsRecord := false
 		for reader := batch.Reader(); len(reader) > 0; {
 			kind, key, value, _, err := reader.Next()
 			require.NoError(n.t, err)
-			single := n.db.NewBatch()
+			isRecord := key[0] == tagGarbage
+			if isRemainder := followsRecord && isRecord && kind == pebble.InternalKeyKindSet; !isRemainder {
+				split = append(split, n.db.NewBatch())
+			}
+			single := split[len(split)-1]
+			followsRecord = isRecord
 			switch kind {
 			case pebble.InternalKeyKindSet:
 				err = single.Set(key, value, nil)
@@ -86,7 +93,6 @@ func (n *modelNode) splitBatches(series batchSeries) (split batchSeries) {
 				err = single.Delete(key, nil)
 			}
 			require.NoError(n.t, err)
-			split = append(split, single)
 		}
 	}
 	return split
