@@ -21,15 +21,19 @@ func (p *peers) getSyncLatency(member *wire.Replica) time.Duration {
 	if member.ID() == p.id {
 		return p.host.Conditions().SyncLatency
 	}
-	return p.getPeer(member.Node()).SyncLatency
+	return p.host.Conditions().Peers.GetPeer(member.Node()).SyncLatency
 }
 
 // getMajoritySyncLatency returns the time in which the fastest live majority syncs, or 0 if no majority is alive.
+// It counts excluded nodes (R4): a node whose disk has stalled cannot readmit them, but its successor can.
 func (p *peers) getMajoritySyncLatency() (lowest time.Duration) {
 	isFound := false
 	for _, slowest := range p.state.Shard.Replicas {
 		latency := p.getSyncLatency(slowest)
-		isAsFast := func(member *wire.Replica) bool { return p.IsAlive(member) && p.getSyncLatency(member) <= latency }
+		isAsFast := func(member *wire.Replica) bool {
+			isAlive := member.ID() == p.id || p.host.Conditions().Peers.GetPeer(member.Node()).IsAlive()
+			return isAlive && p.getSyncLatency(member) <= latency
+		}
 		if (!isFound || latency < lowest) && p.state.Shard.HasQuorum(isAsFast) {
 			lowest, isFound = latency, true
 		}
