@@ -2,6 +2,7 @@
 
 ## Decisions
 
+- [One rule for memory, and one scheduler](decisions/admission-queue.md)
 - [Input that silently changed a request's meaning](decisions/ambiguous-input.md)
 - [Atomic batches and key groups](decisions/atomic-batches.md)
 - [Proving that an incremental backup continues its base](decisions/backup-continuity.md)
@@ -10,6 +11,7 @@
 - [Catalog transactions and tenant deletion](decisions/catalog-transactions.md)
 - [Renewing ceilings: in the log, or per node pair](decisions/ceiling-renewal.md)
 - [Chaos on real processes](decisions/chaos.md)
+- [A scheduler for the CI](decisions/ci-scheduler.md)
 - [Batching calls in the client](decisions/client-batching.md)
 - [Finding a new leader from the client](decisions/client-failover.md)
 - [A client that runs for months](decisions/client-rotation.md)
@@ -17,21 +19,31 @@
 - [Whose clock counts, and what happens after an error](decisions/cluster-time.md)
 - [Cluster version](decisions/cluster-version.md)
 - [Connection limits](decisions/connection-limits.md)
+- [A node in a container](decisions/containers.md)
+- [One allocator of disk space, and a pause for full followers](decisions/disk-space-allocator.md)
 - [Disk errors in Pebble's background work](decisions/engine-disk-errors.md)
 - [Snapshots that hold only what they see](decisions/exact-snapshots.md)
 - [Export, import, backup and restore](decisions/export-and-backup.md)
 - [Telling a complete export from other input](decisions/export-markers.md)
 - [Fair queueing between tenants](decisions/fair-queueing.md)
 - [Finding garbage, and scanning past it](decisions/garbage-index.md)
+- [A stop that fails no request](decisions/graceful-stop.md)
 - [One health state](decisions/health-state.md)
 - [Checking a history by its timestamps](decisions/history-checker.md)
+- [An idempotency key without a tenant ID, after the name's re-creation](decisions/idempotency-keys-by-name.md)
+- [IDs after a rollback of all disks](decisions/ids-after-a-rollback.md)
 - [`parcel` with 6.5 KiB values](decisions/large-values.md)
 - [Modelling the lease protocol](decisions/lease-model.md)
 - [The load generator's cost and isolation](decisions/load-generator.md)
+- [A returning node catches up from the log](decisions/log-retention.md)
 - [Lost and displaced nodes](decisions/lost-and-displaced-nodes.md)
+- [Lowering the retention needs a confirmation](decisions/lowering-the-retention.md)
 - [Staying within `--memory`](decisions/memory-limit.md)
+- [A move has a deadline for progress, and optional work yields to a recovery](decisions/move-operator.md)
 - [Injecting network faults](decisions/network-fault-injection.md)
 - [Node identity and discovery](decisions/node-identity-and-discovery.md)
+- [Only builds of cluster version 3 and later run beside this one](decisions/oldest-peer.md)
+- [An overloaded shard could not split](decisions/overloaded-shards.md)
 - [The node-to-node transport](decisions/peer-transport.md)
 - [Placement by cost and benefit](decisions/placement-cost-and-benefit.md)
 - [Relieving a hot range](decisions/placement-hot-ranges.md)
@@ -39,12 +51,15 @@
 - [The HTTP, gRPC and command-line layers](decisions/public-interfaces.md)
 - [The Raft log: write path and recovery](decisions/raft-log.md)
 - [Rate limits and monitoring](decisions/rate-limits-and-monitoring.md)
+- [Confirming current reads by probes between nodes](decisions/read-probes.md)
 - [Rebuilding a shard that has lost its majority](decisions/rebuild.md)
 - [The request path, one change at a time](decisions/request-path.md)
 - [Modelling the restart rule](decisions/restart-model.md)
 - [Restarting on a disk that may be old](decisions/restart-recovery.md)
 - [Reverse and keys-only scans](decisions/reverse-scans.md)
+- [A client looks up the routes that it uses](decisions/route-lookups.md)
 - [Advancing the safe point](decisions/safe-point.md)
+- [A scan of changes continues a cursor, not a timestamp](decisions/scan-cursor.md)
 - [One reader's scan](decisions/scan-read-ahead.md)
 - [Security](decisions/security.md)
 - [Short leases and exit notices](decisions/short-leases.md)
@@ -53,8 +68,13 @@
 - [Installing a Raft snapshot](decisions/snapshot-ingestion.md)
 - [Limits and lifetime of snapshots](decisions/snapshot-limits.md)
 - [Splits, merges and replicas without state](decisions/splits-and-merges.md)
+- [Standard terms in the code, and one backoff type](decisions/standard-terms.md)
+- [A current multi-get checks its keys after it has read them](decisions/strict-multi-get.md)
 - [Tenant usage](decisions/tenant-usage.md)
+- [Timeouts from the measured sync latency](decisions/timeouts-from-sync-latency.md)
 - [Revocation without the catalog](decisions/token-revocation.md)
+- [A maximum age for a node's token table](decisions/token-table-age.md)
+- [One node holds all shards until there are three](decisions/unreplicated-clusters.md)
 - [Writing a large value once](decisions/value-files.md)
 
 ## Measurements
@@ -70,8 +90,10 @@
 - [Overload, fairness and restarts](measurements/overload.md)
 - [What copies, scans and idle nodes cost](measurements/placement-interference.md)
 - [The latency of one put](measurements/put-latency.md)
+- [Where the tails of current reads come from](measurements/read-tails.md)
 - [Large values on lightly loaded machines](measurements/real-shape.md)
 - [Results of 11d02b0](measurements/results-of-11d02b0.md)
+- [The storage engine's share of the main job](measurements/storage-cpu.md)
 - [Pebble settings and the return of disk space](measurements/storage-tuning.md)
 - [The cost of a stored write](measurements/storage-write-cost.md)
 - [The size of a sweep](measurements/sweep-size.md)
@@ -79,6 +101,7 @@
 
 ## Reviews
 
+- [Review of the tests that changed for cluster version 4](reviews/changed-tests-of-cluster-version-4.md)
 - [What a node deletes, and on what evidence](reviews/deletion-audit.md)
 - [Design review](reviews/design-review.md)
 - [Checks that failed now and then](reviews/flaky-checks.md)
@@ -90,6 +113,8 @@
 - [Review of the rules for a split's right half](reviews/split-review.md)
 - [Review of value files, rebuilds, exact snapshots and atomic batches](reviews/storage-review.md)
 - [Style review of the changes since 11d02b0](reviews/style-review.md)
+- [A trial of the changes since `b6f5f55`](reviews/trial-of-cluster-version-4.md)
+- [A trial of full disks, slow disks, admission and route lookups](reviews/trial-of-full-and-slow-disks.md)
 - [Verdicts on the problems known at commit `457dfda`](reviews/verdicts.md)
 
 ## Bugs
@@ -129,11 +154,13 @@
 - [Concurrent lists took up to five times `--memory`](bugs/concurrent-lists-exceed-memory.md)
 - [No large batch completes when many Go clients compete for memory](bugs/contended-batches.md)
 - [A contested clock was accepted through a started node that heard no running one](bugs/contest-is-not-relayed.md)
+- [Restarted nodes waited 64 s for a time that only a lost node had used](bugs/contest-of-a-lost-node.md)
 - [Nodes that restarted with a wrong clock followed it once their peer paused](bugs/contested-boot-clock-is-followed.md)
 - [A contested clock was accepted after it had changed by a second](bugs/contested-clock-changes.md)
 - [Forbidden control requests were decoded](bugs/control-decoding.md)
 - [A copy of a data directory took over the running node](bugs/copy-takes-over-address.md)
 - [One cut link during a merge stopped the right shard](bugs/cut-link-blocks-a-merge.md)
+- [A node that was cut off from all peers stayed ready](bugs/cut-off-node-stays-ready.md)
 - [A damaged record of Pebble's manifest was dropped, and its table deleted](bugs/damaged-manifest.md)
 - [`cluster shards` named a dead node as the leader](bugs/dead-leader-in-shard-list.md)
 - [The decommission of a node with a stalled disk never completed](bugs/decommission-of-a-stalled-node.md)
@@ -150,6 +177,7 @@
 - [A drifting clock kept stamping up to twice the bound](bugs/drift-in-a-tie-doubles-the-bound.md)
 - [A drift without a quorum counts as a step (open)](bugs/drift-without-a-quorum-counts-as-a-step.md)
 - [Two clocks within the bound stopped each other for 64 s](bugs/drifted-times-dispute-right-clocks.md)
+- [An earlier cursor omitted a delete](bugs/earlier-cursor-omits-a-delete.md)
 - [One rate-limited tenant failed every incremental backup](bugs/empty-pages-under-rate-limit.md)
 - [Empty requests took 200 times their size](bugs/empty-requests.md)
 - [An ended exact snapshot kept its space beside an ordinary snapshot](bugs/ended-hold-beside-a-snapshot.md)
@@ -163,6 +191,7 @@
 - [A failover aborted a throttled import](bugs/failover-aborts-throttled-import.md)
 - [A connection forgot the refusal of its first dial](bugs/first-dial-loses-backoff.md)
 - [A node that had waited alone accepted a wrong clock with its first peer](bugs/first-started-node-accepts-early.md)
+- [`unavailable_shards` omitted a shard whose leaders flap](bugs/flapping-shard-counted-as-available.md)
 - [A lagging follower's history differed from the leader's](bugs/follower-history-differs.md)
 - [A token blocked the large puts of another tenant](bugs/foreign-token-holds-a-share.md)
 - [One tenant's forwarded batches made another's puts time out](bugs/forwarded-batch-blocks-other-tenants.md)
@@ -180,14 +209,17 @@
 - [Waiters for a handshake's turn kept new connections out](bugs/handshake-waiters-block-accept.md)
 - [TLS handshakes with a valid token starved a node](bugs/handshakes-of-one-token.md)
 - [An exact snapshot kept all later data of a deleted tenant](bugs/held-deleted-tenant.md)
+- [A history claimed to be complete after a restore](bugs/history-complete-after-restore.md)
 - [An overloaded shard did not move while a zone was down](bugs/hot-shard-waits-for-a-dead-member.md)
 - [Short HTTP headers took twice the memory target](bugs/http-header-lines.md)
 - [A node with a hung disk was never replaced](bugs/hung-disk-not-replaced.md)
 - [Idle health watches used up the memory for small calls](bugs/idle-health-watches.md)
+- [A rollback to disks from before an upgrade issued IDs again](bugs/ids-after-repeated-upgrade.md)
 - [`null` fields and an `Idempotency-Key` were ignored](bugs/ignored-input.md)
 - [A failed export imported as an empty one](bugs/import-of-failed-export.md)
 - [`import` could not load a valid export with a large key group](bugs/import-of-large-key-group.md)
 - [Import accepted an export with a replaced line](bugs/import-of-replaced-line.md)
+- [`import` took a part of an export for the whole](bugs/import-of-unmarked-export.md)
 - [A node recreated an incomplete engine or log](bugs/incomplete-storage-recreated.md)
 - [The manual's index procedure omitted parcels](bugs/index-cleanup-without-session.md)
 - [An interrupted restore left a cluster that had to be wiped](bugs/interrupted-restore.md)
@@ -219,6 +251,7 @@
 - [A member that had missed a merge blocked `declare-lost`](bugs/missed-merge-blocks-declaration.md)
 - [A node started without one of its value files](bugs/missing-value-file.md)
 - [Beside a node of `457dfda`, a rebuild still replaced shards with two live members](bugs/mixed-rebuild-omits-a-member.md)
+- [The engine's model test split an index update that is atomic](bugs/model-test-split-an-atomic-index-update.md)
 - [A `monitor` token received tenants' keys](bugs/monitor-token-keys.md)
 - [A move left a majority of two clocks that disagreed with each other](bugs/move-between-disagreeing-clocks.md)
 - [A rename of `engine/` or `log/` deleted its source if the target existed](bugs/move-deleted-its-source.md)
@@ -227,6 +260,7 @@
 - [A moved node exited as an outdated copy](bugs/moved-node-exits-as-copy.md)
 - [In a cluster of two, the original of a moved node served old values](bugs/moved-original-serves-in-a-pair.md)
 - [A multi-get of more keys than the rate limit never succeeded](bugs/multi-get-above-rate-limit.md)
+- [A multi-get's key checks escaped the rate limit](bugs/multi-get-checks-rate-limit.md)
 - [The manual called a current read of several keys linearizable](bugs/multi-key-linearizability.md)
 - [A restart under another user counts as a reboot (open)](bugs/new-owner-counts-as-reboot.md)
 - [A secured cluster without a majority fired no critical alert](bugs/no-critical-alert-without-a-majority.md)
@@ -234,7 +268,7 @@
 - [While a zone was down, overloaded shards did not move to empty nodes](bugs/no-move-to-empty-nodes-while-a-zone-is-down.md)
 - [The Node.js example stored another value than the caller's](bugs/nodejs-converted-value.md)
 - [The Node.js example dropped a misspelled condition](bugs/nodejs-dropped-condition.md)
-- [After an older copy has run, a node of two is refused on its newest directory (open)](bugs/older-copy-replaces-boot-memory.md)
+- [After an older copy has run, a node of two is refused on its newest directory](bugs/older-copy-replaces-boot-memory.md)
 - [At the minimum of open files, one node's disk stall ended another](bugs/open-files-reserve.md)
 - [A start on a full disk neither served nor exited](bugs/open-hangs-after-disk-error.md)
 - [In a cluster of two, the original evicted a moved node that had kept its address](bugs/original-evicts-node-that-kept-its-address.md)
@@ -242,7 +276,7 @@
 - [An older manifest made the Raft log delete its newest segments](bugs/outdated-log-manifest.md)
 - [A node that restarted beside an outdated token log refused every token](bugs/outdated-token-log-refuses-all.md)
 - [A relayed request could close a stream between two nodes](bugs/oversized-relay.md)
-- [A rebooted node of two waits for a `--join` address that is out of use (open)](bugs/pair-waits-for-a-former-address.md)
+- [A rebooted node of two waits for a `--join` address that is out of use](bugs/pair-waits-for-a-former-address.md)
 - [A pause of the process closed its client streams](bugs/pause-closes-client-streams.md)
 - [A pause during a sync counted as a stalled disk](bugs/pause-counts-as-disk-stall.md)
 - [A paused observer process kept its node from exiting](bugs/paused-observer-blocks-exit.md)
@@ -254,18 +288,22 @@
 - [`/readyz` succeeded after 10 s on a node that had met no leader](bugs/ready-without-leader.md)
 - [`/readyz` succeeded before a node had the shards that split off while it was down](bugs/ready-without-split-half.md)
 - [A reboot just after a repair began left shards waiting for the dead node](bugs/reboot-during-repair-waits.md)
+- [A rebuild created a second shard with a live shard's ID](bugs/rebuild-applies-an-uncommitted-split.md)
 - [A rebuild by address could not be repeated](bugs/rebuild-by-address-not-repeatable.md)
 - [A rebuild took healthy shards for lost while their replicas moved](bugs/rebuild-of-moving-shards.md)
 - [A rebuild replaced a shard whose second live member awaited a snapshot](bugs/rebuild-omits-catching-up-member.md)
 - [The rebuild plan printed "writes after 1970-01-01"](bugs/rebuild-plan-prints-1970.md)
 - [A redirected atomic batch was refused by its own charge](bugs/redirected-batch-charged.md)
 - [Reflection had no memory limit](bugs/reflection-memory.md)
+- [One tenant's 401s slowed the others behind a proxy](bugs/refusal-closes-a-shared-connection.md)
 - [A session went backwards after `condition_failed`](bugs/refusal-without-timestamp.md)
 - [A copy from before a cluster's growth served alone at a new address](bugs/refused-copy-confirms-small-cluster.md)
 - [An idle shard refused a read as below the watermark, and then answered it](bugs/refused-read-is-answered-later.md)
 - [A rebuild declared its nodes lost, and then reported a plain refusal](bugs/refused-rebuild-has-declared.md)
 - [Clocks that the cluster had refuted were followed after a partition](bugs/refuted-clock-in-partition.md)
 - [`tenant usage NAME --at -5m` was denied to that tenant's token](bugs/relative-usage-denied.md)
+- [The released build started the original of a moved node](bugs/released-build-starts-moved-node.md)
+- [A backup to `user@host:/backups` was written locally](bugs/remote-path-as-directory.md)
 - [A leader removed a voter that was needed beside a stalled disk](bugs/removal-beside-a-stalled-disk.md)
 - [A repeat of an applied write was "not applied" after its tenant's deletion](bugs/repeat-after-deletion.md)
 - [A repeat with another condition reported success](bugs/repeat-with-another-condition.md)
@@ -273,6 +311,7 @@
 - [After a peer's restart, deletes no longer freed a full follower](bugs/reserve-floors.md)
 - [While the zone with most nodes was down, a restarted node never verified its clock](bugs/restart-in-a-minority-waits.md)
 - [A restarted node did not pass on a revocation](bugs/restarted-node-withholds-revocation.md)
+- [Restarts renewed a cut-off group's token table](bugs/restarts-renew-token-table.md)
 - [A restore published an empty tenant after a rebuild](bugs/restore-published-after-rebuild.md)
 - [A resumed `export-all` hid a rollback](bugs/resumed-export-hides-rollback.md)
 - [A resumed restore undid the operator's settings](bugs/resumed-restore-resets-settings.md)
@@ -286,7 +325,9 @@
 - [The router's estimate of the time was missing, or ran ahead](bugs/router-time-estimate.md)
 - [A scan with `since` does not detect a rollback](bugs/scan-since-after-rollback.md)
 - [`init --nodes` created two clusters from one `--join` list](bugs/second-init.md)
+- [The second node could miss the cluster's growth](bugs/second-node-misses-growth.md)
 - [A shrinking Raft snapshot exhausted the disk, and the node could not start again](bugs/shrinking-snapshot-exhausts-disk.md)
+- [A history did not say that cleanup had shortened it](bugs/silently-shortened-history.md)
 - [A voter without its replica blocked `declare-lost`](bugs/skipped-split-blocks-declaration.md)
 - [Restarted nodes followed a wrong clock beside a slow peer](bugs/slow-answer-confirms-boot-clock.md)
 - [A slow node made a minority of wrong clocks a majority](bugs/slow-answer-counts-for-both-clocks.md)
@@ -314,6 +355,7 @@
 - [A stale cached name refused a healthy successor](bugs/stale-name.md)
 - [A current read was stale after a pause that froze the monotonic clock](bugs/stale-read-after-frozen-clock.md)
 - [A stale copy of an earlier plan refused every rebuild](bugs/stale-shown-plan.md)
+- [A leader whose disk stalled just after a follower's pause kept its shards](bugs/stalled-leader-beside-an-excluded-peer.md)
 - [One stalled disk failed every backup](bugs/stalled-worker-holds-requests.md)
 - [A clock's error at its start added to a later small step](bugs/start-error-adds-to-a-step.md)
 - [A restarted node with a right clock adopted an outlier's time](bugs/started-node-adopts-an-outlier.md)
@@ -334,6 +376,7 @@
 - [A tenant's token released the operator's snapshots](bugs/tenant-releases-operator-snapshot.md)
 - [`restore --tenant` overwrote the operator's rate limit](bugs/tenant-restore-overwrites-limit.md)
 - [Waits for a tenant's share aborted slow uploads](bugs/tenant-share-aborts-uploads.md)
+- [A timeout's message gave the duration of the last request](bugs/timeout-names-the-last-request.md)
 - [A timeout reset the backoff of refused clients](bugs/timeout-resets-refused-backoff.md)
 - [A tenant's token could learn that another tenant had its name](bugs/token-detects-predecessor.md)
 - [`token create` ignored `--tenant-id 0`](bugs/token-ignores-tenant-id-zero.md)
@@ -354,9 +397,12 @@
 - [A node without its volume took the only replicas of another node](bugs/unmounted-node-took-sole-voters.md)
 - [An unreadable parent directory failed every backup](bugs/unreadable-parent-fails-backup.md)
 - [A rebuild replaced shards, and said that every shard had a majority](bugs/unreported-rebuild.md)
+- [A flush beside a compaction, and a leader's own puts, exhausted the disk](bugs/unreserved-flushes-and-puts-exhaust-disk.md)
 - [Small gRPC responses took unbounded memory on a slow link](bugs/unsent-grpc-responses.md)
 - [More input that an unset variable leaves was accepted](bugs/unset-variables.md)
+- [An idle shard without a split key was rescanned every second](bugs/unsplittable-shard-is-rescanned.md)
 - [The upgrade test raced with a refused node's exit](bugs/upgrade-test-races-with-exit.md)
+- [A backup to a URL succeeded into a local directory](bugs/url-as-directory.md)
 - [`verify` accepted catalog timestamps that were far ahead](bugs/verify-ignores-catalog-timestamps.md)
 - [Two volumes that return at once hide the replicas of a shard (open)](bugs/volumes-hide-replicas.md)
 - [One tenant's waiting gRPC puts used up the small share](bugs/waiting-puts-use-up-the-small-share.md)
