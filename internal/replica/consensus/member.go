@@ -183,7 +183,7 @@ func (m *Member) dispatch(from keyspace.NodeID, message Message) {
 		m.sendMissingReplica(from, sender, control.RecoveryAnswer)
 	case control.GetSnapshotRequest() != nil:
 		m.sendSnapshot(sender)
-		// An excluded node that was only paused is still bound. A release promises nothing that a checkpoint would have to hold.
+	// An excluded node that was only paused is still bound. A release promises nothing that a checkpoint would have to hold.
 	case control.GetInquiry() != nil && m.isExcluded(from) && m.leader == nil && m.activate():
 		m.host.SendMessage(from, m.state.Shard.ID(), message.MakeReply(m.binding.MakeRelease(control.Inquiry.BoundTerm)))
 	// safeguard: R1-no-acknowledgement
