@@ -18,3 +18,6 @@ The stored time is never later than the true one, so a failed or stalled write i
 **Limit.** A wall clock that is set back during a restart extends that node's period by the step, up to one period.
 
 **Test.** `TestNoRestartRenewsATokenTable`.
+
+**Follow-up.** A timer made the first save. A new cluster that lost power within half a second therefore had no stored age, and refused all tokens while its catalog waited for a node.
+`TestStatusNamesTheCommandThatEndsAWaitOfTheCatalog` failed once for that. A node now saves its first age before it accepts a token.

@@ -168,6 +168,9 @@ func (a *Authenticator) updateRefusalCause() {
 	case a.table.age.getAge() >= maxAge:
 		cause = new(fmt.Sprintf("has had no confirmation of its tokens from the catalog for --max-token-table-age (%v)", maxAge))
 	}
+	if cause == nil {
+		a.saveFirstTableAge()
+	}
 	a.table.refusalCause.Store(cause)
 	isSuspended := cause != nil && a.HasTokens()
 	if isSuspended && !a.wasSuspended {

@@ -6,6 +6,7 @@ package auth
 import (
 	"cmp"
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -23,6 +24,9 @@ type tableAge struct {
 	completeAt atomic.Pointer[time.Time]
 	// storedAt is the completeAt that an earlier run saved, or the zero time. It is not passed on, so that a wrong wall clock renews no other node's table.
 	storedAt time.Time
+	// savedAt is the completeAt that this run last saved, or nil. saveMutex orders those writes.
+	savedAt   atomic.Pointer[time.Time]
+	saveMutex sync.Mutex
 }
 
 func (a *tableAge) recordCompleteAt(completeAt time.Time) {
@@ -55,19 +59,33 @@ func (a *Authenticator) getMaxTableAge() time.Duration {
 	return cmp.Or(a.config.MaxTableAge, DefaultMaxTableAge)
 }
 
-// saveTableAge keeps completeAt in Storage until ctx is done. A failed write leaves an earlier time, which is safe.
+// saveTableAge keeps completeAt in Storage until ctx is done.
 func (a *Authenticator) saveTableAge(ctx context.Context) {
-	var savedAt time.Time
-	for delay := minRefreshInterval; sleep(ctx, delay, nil); {
-		// The stored revocations must cover completeAt, because a restart may load a shorter log.
-		completeAt := loadTime(&a.table.age.completeAt)
-		if completeAt.Sub(savedAt) < a.getMaxTableAge()/savesPerMaxAge || a.revocation.isUnsaved() {
-			continue
-		}
-		// The wall clock may have stepped since completeAt.
-		if err := a.config.Storage.SaveCompleteAt(time.Now().Add(-time.Since(completeAt))); err != nil {
-			a.config.Logger.Warn("cannot save the age of the tokens; after a restart without the catalog, this node may refuse them early", "error", err)
-		}
-		savedAt, delay = completeAt, refreshInterval
+	for delay := minRefreshInterval; sleep(ctx, delay, nil); delay = refreshInterval {
+		a.saveTableAgeIfDue()
 	}
+}
+
+// saveFirstTableAge precedes the first use of the table, which a restart without the catalog would otherwise refuse.
+func (a *Authenticator) saveFirstTableAge() {
+	if a.table.age.storedAt.IsZero() && a.table.age.savedAt.Load() == nil {
+		a.saveTableAgeIfDue()
+	}
+}
+
+// saveTableAgeIfDue leaves an earlier time after a failed write, which is safe.
+func (a *Authenticator) saveTableAgeIfDue() {
+	age := &a.table.age
+	age.saveMutex.Lock()
+	defer age.saveMutex.Unlock()
+	// The stored revocations must cover completeAt, because a restart may load a shorter log.
+	completeAt := loadTime(&age.completeAt)
+	if completeAt.Sub(loadTime(&age.savedAt)) < a.getMaxTableAge()/savesPerMaxAge || a.revocation.isUnsaved() {
+		return
+	}
+	// The wall clock may have stepped since completeAt.
+	if err := a.config.Storage.SaveCompleteAt(time.Now().Add(-time.Since(completeAt))); err != nil {
+		a.config.Logger.Warn("cannot save the age of the tokens; after a restart without the catalog, this node may refuse them early", "error", err)
+	}
+	age.savedAt.Store(&completeAt)
 }

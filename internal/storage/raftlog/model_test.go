@@ -164,7 +164,8 @@ func (m *modelMachine) crash() {
 	}
 	m.remainingOperations = 0
 	hasNothingToWrite := m.log.pending.sequence == 1 && len(m.log.pending.data) == 0 && len(m.log.segments) == 0
-	require.Equal(m.t, hasNothingToWrite, m.log.Close() == nil, "only a log that never had a record closes without I/O")
+	isIntact := m.log.recordError(nil) == nil // The sync of a spare can fail before the first record.
+	require.Equal(m.t, hasNothingToWrite && isIntact, m.log.Close() == nil, "only an intact log that never had a record closes without I/O")
 	m.restart()
 }
 
