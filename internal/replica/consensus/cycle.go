@@ -58,7 +58,7 @@ func (m *Member) Finish() {
 			m.stepRaft(message)
 		}
 		m.applied = slices.Delete(m.applied, 0, len(m.applied))
-		m.log.Release(m.state.AppliedIndex)
+		m.releaseApplied()
 	}
 	if m.recovery != nil {
 		m.recovery.confirmIfApplied()

@@ -99,6 +99,8 @@ type StateMachine interface {
 	GetFlushedGeneration() uint64
 	// SendSnapshot starts a transfer, which ends with Member.ReportSnapshot.
 	SendSnapshot(to *wire.Replica)
+	// StartFetch runs fetch on another task, and then passes it to Member.FinishFetch.
+	StartFetch(fetch *Fetch)
 }
 
 // Config is shared by all members on a node.

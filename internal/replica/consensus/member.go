@@ -38,6 +38,7 @@ type Member struct {
 	leader   *Leader
 	election election
 	binding  binding
+	fetcher  fetcher
 	// recovery is nil once the member is confirmed.
 	recovery *recovery
 

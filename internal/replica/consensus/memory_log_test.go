@@ -16,6 +16,9 @@ type memoryLog struct {
 	entries []*raftpb.Entry
 	// writtenSequence <= syncedSequence + 1 is the sync that covers the last entry, term and vote.
 	writtenSequence, syncedSequence raftlog.Sequence
+	// evictedIndex is the last entry that was released in this run. fileReadCount counts the reads of such entries.
+	evictedIndex  uint64
+	fileReadCount int
 }
 
 func (l *memoryLog) getOffset(index uint64) uint64 { return index - l.entries[0].GetIndex() }
@@ -53,10 +56,17 @@ func (l *memoryLog) Entries(low, high, _ uint64) ([]*raftpb.Entry, error) {
 	if low <= l.entries[0].GetIndex() {
 		return nil, raft.ErrCompacted
 	}
+	if l.IsEvicted(low) {
+		l.fileReadCount++
+	}
 	return slices.Clip(l.entries[l.getOffset(low):l.getOffset(high)]), nil
 }
 
-func (l *memoryLog) Release(uint64)               {}
+func (l *memoryLog) IsEvicted(index uint64) bool {
+	return index > l.entries[0].GetIndex() && index <= l.evictedIndex
+}
+
+func (l *memoryLog) Release(index uint64)         { l.evictedIndex = index }
 func (l *memoryLog) HardState() raftlog.HardState { return l.hardState }
 func (l *memoryLog) FirstIndex() (uint64, error)  { return l.entries[0].GetIndex() + 1, nil }
 func (l *memoryLog) LastIndex() (uint64, error)   { return l.entries[len(l.entries)-1].GetIndex(), nil }

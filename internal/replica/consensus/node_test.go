@@ -38,7 +38,9 @@ type testProcess struct {
 	// proposedCount and appliedCount count the commands of the present leadership.
 	proposedCount, appliedCount int
 
-	isSyncSuspended, isTickSuspended, isClockUnverified bool
+	fetches []*Fetch
+
+	isSyncSuspended, isFetchSuspended, isTickSuspended, isClockUnverified bool
 }
 
 // testNode implements Host and StateMachine. Its replica has the node's ID.
@@ -67,7 +69,7 @@ func (n *testNode) restart() {
 	boot, record := n.cluster.bootCount<<32, n.disk.record.CloneVT()
 	record.Runs = lease.RunHistory(record.Runs).Append(boot, uint64(n.disk.log.syncedSequence))
 	n.testProcess = &testProcess{table: lease.NewTable(boot, time.Second, record), log: n.disk.log, startedAt: n.cluster.now}
-	n.conditions.Checkpoint = n.checkpoint
+	n.conditions.Checkpoint, n.log.evictedIndex = n.checkpoint, 0
 	n.sync()
 	if n.disk.state != nil {
 		n.openMember()
@@ -81,7 +83,7 @@ func (n *testNode) reboot() {
 
 func (n *testNode) openMember() {
 	var err error
-	n.state = n.disk.state.CloneVT()
+	n.state, n.fetches = n.disk.state.CloneVT(), nil
 	n.member, err = Open(&Config{Node: n.id, Counters: &Counters{}, Logger: slog.New(slog.DiscardHandler)}, n, n, n.state, &n.log, &n.promise)
 	require.NoError(n.cluster.t, err)
 }
@@ -105,21 +107,34 @@ func (n *testNode) readClock() hlc.Reading {
 func (n *testNode) runCycles() {
 	for hasWork := true; hasWork && n.hasMember(); {
 		m := n.member
+		n.runFetches()
 		m.Prepare()
 		m.Advance()
 		m.Finish()
+		require.Zero(n.cluster.t, n.log.fileReadCount, "%s read evicted entries outside a fetch", n)
 		n.cluster.checkMember(n)
 		_, awaitsSync := m.AwaitedSequence()
 		if awaitsSync {
 			n.sync()
 		}
-		hasWork = m.HasWork() || (awaitsSync && !n.isSyncSuspended)
+		hasWork = m.HasWork() || (len(n.fetches) > 0 && !n.isFetchSuspended) || (awaitsSync && !n.isSyncSuspended)
 		if n.state.Shard.HasRemoved(m.id) || m.IsRemovalKnown() {
 			m.Close()
 			n.member, n.disk.state, n.disk.isDestroyed = nil, nil, true
 		}
 	}
 }
+
+func (n *testNode) runFetches() {
+	for ; len(n.fetches) > 0 && !n.isFetchSuspended; n.fetches = n.fetches[1:] {
+		readCount := n.log.fileReadCount
+		n.fetches[0].Run()
+		n.log.fileReadCount = readCount
+		n.member.FinishFetch(n.fetches[0])
+	}
+}
+
+func (n *testNode) StartFetch(fetch *Fetch) { n.fetches = append(n.fetches, fetch) }
 
 func (n *testNode) getLeader() *Leader {
 	require.True(n.cluster.t, n.hasMember() && n.member.leader != nil, "%s does not lead", n)

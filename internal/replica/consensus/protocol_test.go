@@ -54,11 +54,13 @@ var nodeActions = map[string]func(*testNode){
 	"clear-checkpoint-spans": func(n *testNode) { n.checkpoint.Spans = nil },
 	"remove-checkpoint":      func(n *testNode) { n.checkpoint = nil; n.table.AllowPeers(&wire.Checkpoint{}) },
 
-	"suspend-syncs":  func(n *testNode) { n.isSyncSuspended = true },
-	"resume-syncs":   func(n *testNode) { n.isSyncSuspended = false },
-	"suspend-ticks":  func(n *testNode) { n.isTickSuspended = true },
-	"resume-ticks":   func(n *testNode) { n.isTickSuspended = false },
-	"unverify-clock": func(n *testNode) { n.isClockUnverified = true },
+	"suspend-syncs":   func(n *testNode) { n.isSyncSuspended = true },
+	"resume-syncs":    func(n *testNode) { n.isSyncSuspended = false },
+	"suspend-fetches": func(n *testNode) { n.isFetchSuspended = true },
+	"resume-fetches":  func(n *testNode) { n.isFetchSuspended = false },
+	"suspend-ticks":   func(n *testNode) { n.isTickSuspended = true },
+	"resume-ticks":    func(n *testNode) { n.isTickSuspended = false },
+	"unverify-clock":  func(n *testNode) { n.isClockUnverified = true },
 
 	"propose": func(n *testNode) { n.propose(&wire.Command{}) },
 	"freeze": func(n *testNode) {

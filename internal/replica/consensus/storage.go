@@ -31,6 +31,7 @@ type Log interface {
 	Append(state *raftlog.HardState, entries []*raftpb.Entry) raftlog.Sequence
 	Reset(index, term uint64, state raftlog.HardState) raftlog.Sequence
 	Release(index uint64)
+	IsEvicted(index uint64) bool
 	HardState() raftlog.HardState
 	Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error)
 	Term(index uint64) (uint64, error)
@@ -90,7 +91,7 @@ func (m *Member) startRaft() error {
 		// Only leaders tick, for heartbeats. Elections are timed in election.go, from a source that can be seeded.
 		HeartbeatTick:             1,
 		ElectionTick:              math.MaxInt32 / 2,
-		Storage:                   storage{Log: m.log, state: m.state},
+		Storage:                   storage{Log: m.log, member: m},
 		Applied:                   m.state.AppliedIndex,
 		AsyncStorageWrites:        true,
 		MaxSizePerMsg:             maxMessageBytes,
@@ -140,20 +141,24 @@ func (m *Member) ReportSnapshot(to *wire.Replica, succeeded bool) {
 // storage implements raft.Storage.
 type storage struct {
 	Log
-	state *wire.ShardState
+	member *Member
+}
+
+func (s storage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
+	return s.member.readEntries(low, high, maxBytes)
 }
 
 // InitialState raises the commit index, which is written lazily, to the applied index (S5).
 func (s storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 	stored := s.HardState()
-	hardState := &raftpb.HardState{Term: &stored.Term, Vote: &stored.Vote, Commit: new(max(stored.Commit, s.state.AppliedIndex))}
-	return hardState, makeConfState(s.state.Shard), nil
+	hardState := &raftpb.HardState{Term: &stored.Term, Vote: &stored.Vote, Commit: new(max(stored.Commit, s.member.state.AppliedIndex))}
+	return hardState, makeConfState(s.member.state.Shard), nil
 }
 
 // Snapshot returns only metadata. The transfer reads its own, possibly newer, state from the engine.
 func (s storage) Snapshot() (*raftpb.Snapshot, error) {
 	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{
-		Index: new(s.state.AppliedIndex), Term: new(s.state.AppliedTerm), ConfState: makeConfState(s.state.Shard),
+		Index: new(s.member.state.AppliedIndex), Term: new(s.member.state.AppliedTerm), ConfState: makeConfState(s.member.state.Shard),
 	}}, nil
 }
 

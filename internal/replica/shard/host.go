@@ -34,6 +34,8 @@ type Host interface {
 	consensus.Host
 	// SendSnapshot starts a transfer after this cycle's commit, and later calls ReportSnapshot.
 	SendSnapshot(from *Replica, to *wire.Replica)
+	// StartFetch runs fetch on another task, and later calls Member.FinishFetch.
+	StartFetch(replica *Replica, fetch *consensus.Fetch)
 	// Batch returns the engine batch of this cycle.
 	Batch() *mvcc.Batch
 	// Reader returns a view that holds every batch of earlier cycles.

@@ -43,3 +43,5 @@ func (s stateMachine) GetFlushedGeneration() uint64 {
 }
 
 func (s stateMachine) SendSnapshot(to *wire.Replica) { s.replica.host.SendSnapshot(s.replica, to) }
+
+func (s stateMachine) StartFetch(fetch *consensus.Fetch) { s.replica.host.StartFetch(s.replica, fetch) }

@@ -53,6 +53,18 @@ func (w *worker) SendSnapshot(from *shard.Replica, to *wire.Replica) {
 	w.afterCommit = append(w.afterCommit, func() { w.store.sender.startSnapshot(from, to, isNeeded) })
 }
 
+func (w *worker) StartFetch(replica *shard.Replica, fetch *consensus.Fetch) {
+	id := replica.Status().Descriptor.ID()
+	w.store.reads.fetchPool.Submit(func() {
+		fetch.Run()
+		w.postForReplica(id, func(current *shard.Replica) {
+			if current == replica {
+				replica.Member.FinishFetch(fetch)
+			}
+		})
+	})
+}
+
 func (w *worker) Batch() *mvcc.Batch {
 	if w.batch == nil {
 		w.batch = w.store.config.Engine.NewBatch()

@@ -13,13 +13,15 @@ const (
 	getsPerTask = 64
 	// getTasksPerWorker exceeds 1 because a get may wait for the disk.
 	getTasksPerWorker = 8
+	// fetchTasksPerWorker overlaps the disk reads for several lagging followers.
+	fetchTasksPerWorker = 4
 )
 
-// readExecutor reads the engine outside the workers. Each kind of read has its own pool, so none queues behind a longer kind.
+// readExecutor reads the engine and the log outside the workers. Each kind of read has its own pool, so none queues behind a longer kind.
 type readExecutor struct {
-	engine                           *mvcc.Engine
-	check                            func(error) bool
-	getPool, shortScanPool, scanPool *task.Pool
+	engine                                      *mvcc.Engine
+	check                                       func(error) bool
+	getPool, shortScanPool, scanPool, fetchPool *task.Pool
 }
 
 func newReadExecutor(s *Store) *readExecutor {
@@ -28,6 +30,7 @@ func newReadExecutor(s *Store) *readExecutor {
 		check:         s.check,
 		getPool:       task.NewPool(s.tasks, getTasksPerWorker*s.config.WorkerCount),
 		shortScanPool: task.NewPool(s.tasks, s.config.WorkerCount),
+		fetchPool:     task.NewPool(s.tasks, fetchTasksPerWorker*s.config.WorkerCount),
 		scanPool:      task.NewPool(s.tasks, s.config.WorkerCount),
 	}
 }

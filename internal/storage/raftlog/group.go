@@ -85,6 +85,13 @@ func (g *Group) Release(index uint64) {
 	g.evictReleased()
 }
 
+// IsEvicted reports whether the log has entry index, and would read it from a file.
+func (g *Group) IsEvicted(index uint64) bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return index > g.truncatedIndex && index < g.getFirstCachedIndex()
+}
+
 // HardState returns the hard state, which is zero in a new group.
 func (g *Group) HardState() HardState {
 	g.mutex.Lock()
