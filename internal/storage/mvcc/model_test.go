@@ -284,6 +284,7 @@ func (m *modelMachine) check(t *rapid.T) {
 					"the stored holds are %v, expected %v", shards[shard].Holds, state.holds)
 				m.checkShard(t, reader, state, state.span, hlc.Timestamp(rapid.Uint64Range(uint64(state.watermark), uint64(m.clock)).Draw(t, "at")))
 				m.checkHolds(t, reader, state)
+				m.checkChanges(t, reader, state)
 			}
 		})
 	}

@@ -167,8 +167,8 @@ type versionCursor struct {
 	stepCount int
 }
 
-func newVersionCursor(view *pebble.Iterator, keys keyRange) (*versionCursor, error) {
-	c, err := openVersionCursor(view, keys, 0)
+func newVersionCursor(view *pebble.Iterator, keys keyRange, filters ...pebble.BlockPropertyFilter) (*versionCursor, error) {
+	c, err := openVersionCursor(view, keys, 0, filters...)
 	if err == nil {
 		c.state = c.iterator.SeekGEWithLimit(keys.start, c.raiseLimit())
 	}
@@ -176,9 +176,10 @@ func newVersionCursor(view *pebble.Iterator, keys keyRange) (*versionCursor, err
 }
 
 // openVersionCursor returns a cursor without a position. A limit that starts with pausingLimit pauses it in its direction.
-func openVersionCursor(view *pebble.Iterator, keys keyRange, pausingLimit byte) (*versionCursor, error) {
+func openVersionCursor(view *pebble.Iterator, keys keyRange, pausingLimit byte, filters ...pebble.BlockPropertyFilter) (*versionCursor, error) {
 	c := &versionCursor{limit: makeMetadataKey(0)}
 	options := keys.makeIteratorOptions()
+	options.PointKeyFilters = filters
 	options.SkipPoint = func(key []byte) bool {
 		c.key = append(c.key[:0], key...)
 		c.limit[0] = pausingLimit
