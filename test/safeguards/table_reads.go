@@ -22,4 +22,8 @@ var readSafeguards = []safeguard{
 		name: "cursor-checksum", guard: inTransfer("TestScanSinceDetectsARollback"), expected: `the scan omits the undone write`,
 		edits: []edit{replace("s.sinceChecksum != s.base.checksum", "false")},
 	},
+	{
+		name: "checksum-cache-watermark", guard: test{"internal/storage/mvcc", "TestCachedChecksumBelowTheWatermarkIsNotUsed"}, expected: `the sweep has changed a checksum`,
+		edits: []edit{replace("segment.at >= s.Watermark", "true")},
+	},
 }

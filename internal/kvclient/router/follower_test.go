@@ -41,7 +41,7 @@ func TestFollowerReadsAvoidAReplicaOnlyWhileItIsSlowerThanTheOthers(t *testing.T
 	route, now := router.cache.findRoute(testTenant, nil), time.Now()
 	listSelected := func(at time.Time) (nodes []keyspace.NodeID) {
 		for range 200 {
-			nodes = append(nodes, router.selectReplica(route, at))
+			nodes = append(nodes, router.selectReplica(route, false, at))
 		}
 		return slices.Compact(slices.Sorted(slices.Values(nodes)))
 	}

@@ -82,7 +82,7 @@ func (r *Router) Do(ctx context.Context, request *wire.Request) *wire.Response {
 func (r *Router) deliverToLeader(ctx context.Context, request *wire.Request, class retryClass) *wire.Response {
 	delivery := r.startDelivery(ctx, request, class)
 	defer delivery.close()
-	search := leaderSearch{router: r, allowsFollower: request.AllowFollower}
+	search := leaderSearch{router: r, allowsFollower: request.AllowFollower, isStable: request.WithChecksums}
 	defer search.close()
 	for delivery.canAttempt(ctx) && !delivery.isObsolete(ctx) {
 		route := r.cache.findRoute(keyspace.TenantID(request.TenantId), request.Key)

@@ -25,6 +25,8 @@ type leaderSearch struct {
 	shard  keyspace.ShardID
 	// allowsFollower starts the search of each shard at a replica, which need not be the leader.
 	allowsFollower bool
+	// isStable is set for a scan with checksums, which is cheapest on the replica that has cached them.
+	isStable bool
 	// firstReplica is that replica, or 0, and startedAt is when it was selected.
 	firstReplica keyspace.NodeID
 	startedAt    time.Time
@@ -46,7 +48,7 @@ func (s *leaderSearch) selectNode(route *wire.Route) keyspace.NodeID {
 		s.shard, s.hint, s.triedCount = shard, 0, 0
 		if s.allowsFollower {
 			s.startedAt = s.router.runtime.Now()
-			s.firstReplica = s.router.selectReplica(route, s.startedAt)
+			s.firstReplica = s.router.selectReplica(route, s.isStable, s.startedAt)
 			s.hint = s.firstReplica
 		}
 	}

@@ -129,7 +129,8 @@ func (read Read) fetchScanPage(reader *mvcc.Reader) (response *wire.Response, er
 	}
 	var checksums mvcc.ScanChecksums
 	if request.WithChecksums {
-		options.Checksums = &checksums
+		// The watermark is read after the reader has pinned its state, so it covers every sweep in that state.
+		options.Checksums, options.Watermark = &checksums, hlc.Timestamp(read.view.watermark.Load())
 	}
 	if request.UsageOnly {
 		var usage mvcc.Usage
@@ -137,6 +138,10 @@ func (read Read) fetchScanPage(reader *mvcc.Reader) (response *wire.Response, er
 		response.ItemCount, response.KeyBytes, response.ValueBytes = usage.KeyCount, usage.KeyBytes, usage.ValueBytes
 	} else {
 		response.Items, response.ResumeKey, err = reader.ScanPage(span, options)
+	}
+	// These are the checks of Execute. A page that fails them may have missed versions.
+	if request.WithChecksums && err == nil && read.view.IsValid() && !read.isRefused() {
+		reader.CacheChecksums(&checksums)
 	}
 	response.SinceChecksum, response.Checksum = checksums.Since, checksums.At
 	if response.ResumeKey == nil && !reachesEnd {

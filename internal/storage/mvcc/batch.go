@@ -189,6 +189,9 @@ func (b *Batch) Commit() error {
 	if err := commit(b.writes); err != nil {
 		return err
 	}
+	for _, span := range b.purged {
+		b.engine.checksums.removeRange(makeSpanRange(tagVersion, span))
+	}
 	if len(purgedTenants) > 0 {
 		b.engine.reclaimer.addPurgedTenants(purgedTenants)
 	}

@@ -15,7 +15,7 @@ import (
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 )
 
-// BenchmarkListChanges finds 1,000 random overwrites among 10 million keys, as they move down Pebble's levels.
+// BenchmarkListChanges finds 1,000 scattered overwrites among 10 million keys, as they move down Pebble's levels, by ListChanges and by a scan.
 // It also reports the CPU time of the load and the size of the tables' indexes. Run it with -benchtime 10x.
 func BenchmarkListChanges(b *testing.B) {
 	const keyCount, changeCount, batchWrites, valueBytes = 10_000_000, 1000, 100, 64
@@ -44,9 +44,13 @@ func BenchmarkListChanges(b *testing.B) {
 	compact()
 	loadedCPU, _ := readProcessUsage(b)
 	options := ChangeOptions{Since: clock, Until: hlc.Max}
+	scanOptions := ScanOptions{Since: clock, At: clock}
+	startedAt := time.Now()
+	f.scanWithChecksums(keyspace.TenantSpan(testTenant), scanOptions)
+	uncachedTime := time.Since(startedAt)
 	f.write(func(batch *Batch) {
-		for range changeCount {
-			putKey(batch, random.IntN(keyCount))
+		for index := range changeCount {
+			putKey(batch, index*(keyCount/changeCount)+random.IntN(keyCount/changeCount))
 		}
 	})
 	for _, phase := range []struct {
@@ -67,6 +71,13 @@ func BenchmarkListChanges(b *testing.B) {
 			b.ReportMetric(slowest.Seconds()*1000, "slowest-ms")
 			b.ReportMetric(float64((loadedCPU-startCPU).Microseconds())/keyCount, "cpu-load-µs")
 			b.ReportMetric(float64(f.sumIndexBytes())/keyCount, "index-B/key")
+		})
+		b.Run(phase.name+"-checksums", func(b *testing.B) {
+			for scanOptions.At = clock; b.Loop(); {
+				items, _, _ := f.scanWithChecksums(keyspace.TenantSpan(testTenant), scanOptions)
+				require.Len(b, items, changeCount)
+			}
+			b.ReportMetric(uncachedTime.Seconds()*1000, "uncached-ms")
 		})
 	}
 }

@@ -81,10 +81,12 @@ func TestPageOfChangesEndsAmongUnchangedKeys(t *testing.T) {
 func (f *fixture) sumScanChecksums(since, at hlc.Timestamp, limit int) (checksums ScanChecksums) {
 	f.read(func(reader *Reader) {
 		for start := []byte{}; start != nil; {
+			var page ScanChecksums
 			var err error
 			_, start, err = reader.ScanPage(keyspace.UserSpan(testTenant, start, nil),
-				ScanOptions{Since: since, At: at, Limit: limit, Checksums: &checksums})
+				ScanOptions{Since: since, At: at, Limit: limit, Checksums: &page})
 			require.NoError(f.t, err)
+			checksums.Since, checksums.At = checksums.Since+page.Since, checksums.At+page.At
 		}
 	})
 	return checksums

@@ -42,6 +42,7 @@ type Engine struct {
 	flusher      flusher
 	pendingWork  pendingWork
 	deleted      deletedRuns
+	checksums    checksumCache
 	runHints     runHints
 	imports      baseRegistry
 	exports      exportRegistry

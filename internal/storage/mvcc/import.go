@@ -277,6 +277,8 @@ func (i *Import) Install(replaced keyspace.Span) error {
 		}
 		e.options.SimulateLatency()
 		e.deleted.excludeRange(makeSpanRange(tagVersion, i.shard.Span()))
+		e.checksums.removeRange(makeSpanRange(tagVersion, i.shard.Span()))
+		e.checksums.removeRange(makeSpanRange(tagVersion, replaced))
 		i.runs.finishRun()
 		e.runHints.addHints(i.runs.hints...)
 		i.tables.paths, i.phase = nil, phaseClosed // Ingest has removed the files.

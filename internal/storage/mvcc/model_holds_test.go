@@ -51,15 +51,20 @@ func (m *modelMachine) checkHolds(t *rapid.T, reader *Reader, state modelShard) 
 	}
 }
 
-func checkChanges(t *rapid.T, reader *Reader, state modelShard, span keyspace.Span, options ScanOptions) {
-	var expected []string
+func (s modelShard) listNetChanges(span keyspace.Span, options ScanOptions) (expected []string) {
+	tenant := span.Start.Tenant()
 	for _, key := range modelKeys {
-		versions := state.listVersions(span.Start.Tenant(), key, options.At)
-		_, hadValue := state.get(span.Start.Tenant(), key, options.Since)
-		if len(versions) > 0 && versions[0].Timestamp > options.Since && (hadValue || !versions[0].Deleted) {
+		versions := s.listVersions(tenant, key, options.At)
+		_, hadValue := s.get(tenant, key, options.Since)
+		if span.Contains(tenant, []byte(key)) && len(versions) > 0 && versions[0].Timestamp > options.Since && (hadValue || !versions[0].Deleted) {
 			expected = append(expected, formatItem([]byte(key), versions[0]))
 		}
 	}
+	return expected
+}
+
+func checkChanges(t *rapid.T, reader *Reader, state modelShard, span keyspace.Span, options ScanOptions) {
+	expected := state.listNetChanges(span, options)
 	for _, options.IsReverse = range []bool{false, true} {
 		items, _, err := reader.ScanPage(span, options)
 		require.NoError(t, err)

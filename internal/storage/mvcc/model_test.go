@@ -285,6 +285,7 @@ func (m *modelMachine) check(t *rapid.T) {
 				m.checkShard(t, reader, state, state.span, hlc.Timestamp(rapid.Uint64Range(uint64(state.watermark), uint64(m.clock)).Draw(t, "at")))
 				m.checkHolds(t, reader, state)
 				m.checkChanges(t, reader, state)
+				m.checkChecksums(t, node, state)
 			}
 		})
 	}

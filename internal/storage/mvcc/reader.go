@@ -33,8 +33,10 @@ type Reader struct {
 	err      error
 	// proposalCount is that of Engine.deleted before the iterator was opened.
 	proposalCount uint64
-	pin           valuefile.Pin
-	deferred      deferredReads
+	// checksumSequence is that of Engine.checksums before the iterator was opened.
+	checksumSequence uint64
+	pin              valuefile.Pin
+	deferred         deferredReads
 	// isForeground is IsShortScan of the limit of the page in progress.
 	isForeground bool
 	key          []byte
@@ -46,10 +48,10 @@ type Reader struct {
 
 // NewReader returns a view of the current state. The caller must close it.
 func (e *Engine) NewReader() *Reader {
-	proposalCount := e.deleted.proposalCount.Load()
+	proposalCount, checksumSequence := e.deleted.proposalCount.Load(), e.checksums.sequence.Load()
 	pin := e.valueFiles.Pin()
 	iterator, err := e.db.NewIter(&pebble.IterOptions{UseL6Filters: !e.pendingWork.exceedsFilterCache.Load()})
-	r := &Reader{engine: e, iterator: iterator, err: e.fail(err), proposalCount: proposalCount, pin: pin}
+	r := &Reader{engine: e, iterator: iterator, err: e.fail(err), proposalCount: proposalCount, checksumSequence: checksumSequence, pin: pin}
 	r.key = r.keyStorage[:0]
 	return r
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/driftproof/driftproof/internal/base/hlc"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -19,9 +18,8 @@ type reverseScan struct {
 	ScanOptions
 	reader *Reader
 
-	// newest is the current key's version at At, and hadValue whether it had a value at Since.
-	newest   suffix
-	hadValue bool
+	// newest is the current key's version at At. With Since, the cursor has a filter, so it is exact only above Since.
+	newest suffix
 	// value is that of newest. It is backed by the two fields below it, or by the reader's iterator.
 	value       pebble.LazyValue
 	valueBuffer []byte
@@ -33,7 +31,11 @@ func (r *Reader) scanReverse(span keyspace.Span, options ScanOptions) (items []*
 		return nil, nil, r.err
 	}
 	keys, s := makeSpanRange(tagVersion, span), &reverseScan{ScanOptions: options, reader: r}
-	if s.versionCursor, err = openVersionCursor(r.iterator, keys, math.MaxUint8); err != nil {
+	var filters []pebble.BlockPropertyFilter
+	if options.Since != 0 {
+		filters = append(filters, newTimestampFilter(options.Since, options.At))
+	}
+	if s.versionCursor, err = openVersionCursor(r.iterator, keys, math.MaxUint8, filters...); err != nil {
 		return nil, nil, r.engine.fail(err)
 	}
 	defer func() { err = r.engine.fail(errors.Join(err, r.completeReads(), s.iterator.Close())) }()
@@ -49,7 +51,10 @@ func (r *Reader) scanReverse(span keyspace.Span, options ScanOptions) (items []*
 			return nil, nil, err
 		}
 		isDeleted := s.newest.kind != kindValue
-		if s.newest.timestamp <= s.Since || (isDeleted && !s.hadValue) {
+		if s.newest.timestamp <= s.Since || (isDeleted && !s.hadValue(prefix)) {
+			if err := r.getError(); err != nil {
+				return nil, nil, err
+			}
 			continue
 		}
 		var value []byte
@@ -82,19 +87,16 @@ func (s *reverseScan) lowerLimit() []byte {
 	return s.limit
 }
 
-// passKey moves from the oldest version of the key with prefix to the preceding key, and sets newest, hadValue and value.
+// passKey moves from the oldest version of the key with prefix to the preceding key, and sets newest and value.
 func (s *reverseScan) passKey(prefix []byte) error {
-	s.newest, s.hadValue = suffix{}, false
+	s.newest = suffix{}
 	for stepCount := 0; s.isPositioned() && bytes.HasPrefix(s.key, prefix); stepCount++ {
 		if stepCount > stepsBeforeSeek {
 			s.seekBelow(prefix)
-			return s.seekVersions(prefix)
+			return s.seekNewest(prefix)
 		}
 		if entry := decodeSuffix(s.key); s.state == pebble.IterValid && entry.timestamp <= s.At {
 			s.newest = entry
-			if entry.timestamp <= s.Since {
-				s.hadValue = entry.kind == kindValue
-			}
 			if value := s.iterator.LazyValue(); !s.IsKeysOnly {
 				s.value, s.valueBuffer = value.Clone(s.valueBuffer[:0], &s.fetcher)
 			}
@@ -104,19 +106,17 @@ func (s *reverseScan) passKey(prefix []byte) error {
 	return s.iterator.Error()
 }
 
-// seekVersions replaces the steps over a key with many versions.
-func (s *reverseScan) seekVersions(prefix []byte) error {
+// seekNewest replaces the steps over a key with many versions.
+func (s *reverseScan) seekNewest(prefix []byte) error {
 	r := s.reader
-	for _, timestamp := range []hlc.Timestamp{s.Since, s.At} {
-		s.newest = suffix{}
-		if timestamp != 0 && r.seek(append(r.key[:0], prefix...), timestamp) {
-			s.newest, s.value = decodeSuffix(r.iterator.Key()), r.iterator.LazyValue()
-		} else if err := r.getError(); err != nil {
-			return err
-		}
-		if timestamp == s.Since {
-			s.hadValue = s.newest.kind == kindValue
-		}
+	if s.newest = (suffix{}); r.seek(append(r.key[:0], prefix...), s.At) {
+		s.newest, s.value = decodeSuffix(r.iterator.Key()), r.iterator.LazyValue()
 	}
-	return nil
+	return r.getError()
+}
+
+// hadValue reports whether the key with prefix had a value at Since.
+func (s *reverseScan) hadValue(prefix []byte) bool {
+	r := s.reader
+	return s.Since != 0 && r.seek(append(r.key[:0], prefix...), s.Since) && decodeSuffix(r.iterator.Key()).kind == kindValue
 }

@@ -34,6 +34,8 @@ type ScanOptions struct {
 	WithAllDeletes bool
 	// Checksums, unless nil, gets the page's checksums added. It excludes IsReverse.
 	Checksums *ScanChecksums
+	// Watermark is at or above that of every sweep in the Reader's view. Cached checksums below it are of no use.
+	Watermark hlc.Timestamp
 }
 
 // ScanPage returns one page of what span, which must lie within one tenant, shows at options.At. resumeUserKey is the start
