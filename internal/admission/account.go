@@ -2,7 +2,7 @@
 //
 // One rule bounds every owner: after an admission it holds no more than remains free. An owner that holds nothing needs only its
 // own bytes. So a tenant alone gets half, however long it keeps them, and the next one always finds room. Nobody needs to be aborted
-// for being slow. Two owners can fill a queue with the largest requests, so it also has a reserve for smaller ones.
+// for being slow, and a slow upload lends the bytes that have not arrived. Two owners can fill a queue with the largest requests, so it also has a reserve for smaller ones.
 // Owners that wait are served by deficit round robin. journal/decisions/admission-queue.md has the alternatives.
 package admission
 

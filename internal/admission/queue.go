@@ -21,16 +21,18 @@ type Queue struct {
 	waitCount         atomic.Uint64
 
 	mutex sync.Mutex
-	// heldBytes <= capacity, and heldReserveBytes <= reserveCapacity.
-	heldBytes, heldReserveBytes int64
+	// heldBytes <= capacity + reserveCapacity omits lent bytes. passedBytes is the part of it that was admitted while isBlocked.
+	heldBytes, passedBytes int64
 	// shares has the owners that hold bytes or wait. waitingShares has those that wait.
 	shares        map[Owner]*share
 	waitingShares []*share
+	// lenders are the uploads that wait for their lent bytes. They precede all other waiters.
+	lenders []*waiter
 	// connectionBytes has no zero value.
 	connectionBytes map[connectionKey]int64
-	// hasOversized is set while an oversized reservation holds bytes.
-	hasOversized bool
-	// isBlocked is set while it is the turn of a waiter that does not fit yet. Others get only the reserve.
+	// oversizedCount <= 1 counts the oversized reservations that hold bytes and lend none.
+	oversizedCount int64
+	// isBlocked is set while it is the turn of a waiter that does not fit yet. Others then need mayPass.
 	isBlocked bool
 	// exhaustedAt is when an owner that held nothing last found no room.
 	exhaustedAt time.Time
@@ -38,12 +40,13 @@ type Queue struct {
 
 // share is the state of one owner.
 type share struct {
-	owner     Owner
-	heldBytes int64
+	owner Owner
+	// heldBytes includes lentBytes, so that lending admits no further upload of the same owner.
+	heldBytes, lentBytes int64
 	// waiters has those of each connection together, in their order of arrival. turnLength counts the admissions of the first connection.
 	waiters    []*waiter
 	turnLength int
-	// deficitBytes is what the rounds have credited to waiters. It is 0 without any.
+	// deficitBytes is what the rounds have credited to waiters, less their admissions. It is 0 without any.
 	deficitBytes int64
 	// refusedAt is when the owner last found no room.
 	refusedAt time.Time
@@ -67,30 +70,31 @@ func NewQueue(capacity int64) *Queue {
 	return &Queue{capacity: capacity, connectionDivisor: 1, shares: map[Owner]*share{}, connectionBytes: map[connectionKey]int64{}}
 }
 
-// GetReserveCapacity returns the bytes beyond the capacity that only owners without another reservation can get.
-func (q *Queue) GetReserveCapacity() int64 { return q.reserveCapacity }
-
 func (q *Queue) getHeldBytes() int64 {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return q.heldBytes + q.heldReserveBytes
+	return q.heldBytes
 }
 
 // getMaxCharge bounds one reservation, so that it always fits beside what one other owner holds.
 func (q *Queue) getMaxCharge() int64 { return q.capacity / 2 }
 
 // cancelWaiter returns false if canceled has been admitted.
-func (q *Queue) cancelWaiter(s *share, canceled *waiter) bool {
+func (q *Queue) cancelWaiter(canceled *waiter) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	index := slices.Index(s.waiters, canceled)
-	if index >= 0 {
-		q.recordRefusal(s, canceled.reservation)
+	s := q.openShare(canceled.reservation.owner)
+	defer q.closeShare(s)
+	if index := slices.Index(s.waiters, canceled); index >= 0 {
 		q.removeWaiter(s, index)
-		q.admitWaiters()
-		q.closeShare(s)
+	} else if index := slices.Index(q.lenders, canceled); index >= 0 {
+		q.lenders = slices.Delete(q.lenders, index, index+1)
+	} else {
+		return false
 	}
-	return index >= 0
+	q.recordRefusal(s, canceled.reservation)
+	q.admitWaiters()
+	return true
 }
 
 // The methods below require q.mutex.
@@ -111,7 +115,12 @@ func (q *Queue) closeShare(s *share) {
 }
 
 func (q *Queue) awaitsOversized(r *Reservation) bool {
-	return r.isOversized && r.byteCount == 0 && q.hasOversized
+	return r.isOversized && (r.byteCount == 0 || r.lentBytes > 0) && q.oversizedCount > 0
+}
+
+// fitsAlone reports whether an owner's only reservation may have byteCount bytes that leave freeBytes. It must leave as much of the reserve as it has.
+func (q *Queue) fitsAlone(byteCount, freeBytes int64) bool {
+	return freeBytes >= 0 || freeBytes+q.reserveCapacity >= byteCount
 }
 
 // hasRoom is the rule in the package comment, for r with byteCount bytes in place of its present ones.
@@ -119,20 +128,20 @@ func (q *Queue) hasRoom(s *share, r *Reservation, byteCount int64) bool {
 	if q.awaitsOversized(r) {
 		return false
 	}
-	freeBytes := q.capacity - q.heldBytes + r.byteCount - r.reserveBytes - byteCount
+	freeBytes := q.capacity - q.heldBytes + r.byteCount - byteCount
 	if s.heldBytes == r.byteCount {
-		return freeBytes >= 0
+		return q.fitsAlone(byteCount, freeBytes)
 	}
 	ownedBytes := s.heldBytes - r.byteCount + byteCount
 	if r.connection != nil {
 		ownedBytes += (q.connectionBytes[connectionKey{s, r.connection}] - r.byteCount) / q.connectionDivisor
 	}
-	return ownedBytes <= freeBytes
+	return ownedBytes <= freeBytes-s.lentBytes
 }
 
-// fitsReserve reports whether r is the only reservation of s, and with byteCount bytes would leave as many free in the reserve.
-func (q *Queue) fitsReserve(s *share, r *Reservation, byteCount int64) bool {
-	return s.heldBytes == r.byteCount && 2*byteCount <= q.reserveCapacity-q.heldReserveBytes+r.reserveBytes
+// mayPass reports whether r may precede a waiter that does not fit. Those that do so leave room for the largest request, so it waits only for earlier ones.
+func (q *Queue) mayPass(s *share, r *Reservation, byteCount int64) bool {
+	return s.heldBytes == r.byteCount && q.hasRoom(s, r, byteCount) && q.fitsAlone(byteCount, q.capacity-q.getMaxCharge()-q.passedBytes-byteCount)
 }
 
 // awaitsOwnConnection reports whether the rule excludes w while its connection holds bytes. It then delays no other connection.
@@ -155,15 +164,11 @@ func (q *Queue) hasPrecedingWaiter(s *share, r *Reservation) bool {
 }
 
 func (q *Queue) tryGrow(s *share, r *Reservation, byteCount int64) bool {
-	needsReserve := q.isBlocked || !q.hasRoom(s, r, byteCount)
-	if q.hasPrecedingWaiter(s, r) || (needsReserve && !q.fitsReserve(s, r, byteCount)) {
+	if q.hasPrecedingWaiter(s, r) || !q.hasRoom(s, r, byteCount) || (q.isBlocked && !q.mayPass(s, r, byteCount)) {
 		q.recordRefusal(s, r)
 		return false
 	}
-	hasChangedPool := needsReserve != (r.reserveBytes > 0) && r.byteCount > 0
-	if q.setBytes(s, r, byteCount, needsReserve); hasChangedPool {
-		q.admitWaiters()
-	}
+	q.setBytes(s, r, byteCount, 0, q.isBlocked)
 	return true
 }
 
@@ -173,65 +178,88 @@ func (q *Queue) recordRefusal(s *share, r *Reservation) {
 	}
 }
 
-func (q *Queue) setBytes(s *share, r *Reservation, byteCount int64, isInReserve bool) {
-	addedBytes, addedReserveBytes := byteCount-r.byteCount, -r.reserveBytes
-	if isInReserve {
-		addedReserveBytes += byteCount
+func (q *Queue) setBytes(s *share, r *Reservation, byteCount, lentBytes int64, hasPassed bool) {
+	q.countBytes(s, r, -1)
+	r.byteCount, r.lentBytes, r.hasPassed = byteCount, lentBytes, hasPassed
+	q.countBytes(s, r, 1)
+}
+
+// countBytes adds r to all sums, or with a sign of -1 subtracts it.
+func (q *Queue) countBytes(s *share, r *Reservation, sign int64) {
+	if r.byteCount == 0 {
+		return
 	}
-	r.byteCount, s.heldBytes, q.heldBytes = byteCount, s.heldBytes+addedBytes, q.heldBytes+addedBytes-addedReserveBytes
-	r.reserveBytes, q.heldReserveBytes = r.reserveBytes+addedReserveBytes, q.heldReserveBytes+addedReserveBytes
-	if r.isOversized {
-		q.hasOversized = byteCount > 0
+	s.heldBytes, s.lentBytes = s.heldBytes+sign*r.byteCount, s.lentBytes+sign*r.lentBytes
+	q.heldBytes += sign * (r.byteCount - r.lentBytes)
+	if r.hasPassed {
+		q.passedBytes += sign * (r.byteCount - r.lentBytes)
+	}
+	if r.isOversized && r.lentBytes == 0 {
+		q.oversizedCount += sign
 	}
 	if r.connection != nil {
 		key := connectionKey{s, r.connection}
-		if q.connectionBytes[key] += addedBytes; q.connectionBytes[key] == 0 {
+		if q.connectionBytes[key] += sign * r.byteCount; q.connectionBytes[key] == 0 {
 			delete(q.connectionBytes, key)
 		}
 	}
 }
 
+// tryReclaim admits lender if all of its lent bytes are free.
+func (q *Queue) tryReclaim(lender *waiter) bool {
+	r := lender.reservation
+	if q.awaitsOversized(r) || !q.fitsAlone(r.byteCount, q.capacity-q.heldBytes-r.lentBytes) {
+		return false
+	}
+	q.setBytes(q.shares[r.owner], r, r.byteCount, 0, r.hasPassed)
+	close(lender.admitted)
+	return true
+}
+
 // admitWaiters runs deficit round robin with a quantum of one byte, by skipping the rounds in which no deficit covers its request.
 // An owner that its own bytes or another oversized request exclude gets no turn, so it delays nobody.
 func (q *Queue) admitWaiters() {
-	countMissingBytes := func(s *share) int64 { return s.waiters[0].byteCount - s.deficitBytes }
+	q.lenders = slices.DeleteFunc(q.lenders, q.tryReclaim)
 	for {
-		var next *share
-		for _, s := range q.waitingShares {
-			if index := q.findNextWaiter(s); index > 0 {
-				s.waiters, s.turnLength = slices.Concat(s.waiters[index:], s.waiters[:index]), 0
-			}
-			first := s.waiters[0]
-			isEligible := (s.heldBytes == 0 && !q.awaitsOversized(first.reservation)) || q.hasRoom(s, first.reservation, first.byteCount)
-			if isEligible && (next == nil || countMissingBytes(s) < countMissingBytes(next)) {
-				next = s
-			}
-		}
-		if q.isBlocked = next != nil; next == nil {
+		next := q.findNextShare(func(s *share, r *Reservation, byteCount int64) bool {
+			return (s.heldBytes == 0 && !q.awaitsOversized(r)) || q.hasRoom(s, r, byteCount)
+		})
+		if q.isBlocked = next != nil || len(q.lenders) > 0; next == nil {
 			return
 		}
-		first, roundCount := next.waiters[0], max(countMissingBytes(next), 0)
+		roundCount := max(next.countMissingBytes(), 0)
 		for _, s := range q.waitingShares {
 			s.deficitBytes = min(s.deficitBytes+roundCount, q.getMaxCharge())
 		}
-		needsReserve := !q.hasRoom(next, first.reservation, first.byteCount)
-		if needsReserve {
-			index := slices.IndexFunc(q.waitingShares, func(s *share) bool {
-				return q.fitsReserve(s, s.waiters[0].reservation, s.waiters[0].byteCount)
-			})
-			if index < 0 {
+		isPassing := len(q.lenders) > 0 || !q.hasRoom(next, next.waiters[0].reservation, next.waiters[0].byteCount)
+		if isPassing {
+			if next = q.findNextShare(q.mayPass); next == nil {
 				return
 			}
-			next = q.waitingShares[index]
-			first = next.waiters[0]
 		}
-		q.setBytes(next, first.reservation, first.byteCount, needsReserve)
-		next.deficitBytes = max(next.deficitBytes-first.byteCount, 0)
+		first := next.waiters[0]
+		q.setBytes(next, first.reservation, first.byteCount, 0, isPassing)
+		next.deficitBytes = max(next.deficitBytes-first.byteCount, -q.getMaxCharge())
 		next.turnLength++
 		q.removeWaiter(next, 0)
 		close(first.admitted)
 	}
 }
+
+// findNextShare returns the owner that needs the fewest rounds among those whose next waiter isEligible, or nil.
+func (q *Queue) findNextShare(isEligible func(s *share, r *Reservation, byteCount int64) bool) (next *share) {
+	for _, s := range q.waitingShares {
+		if index := q.findNextWaiter(s); index > 0 {
+			s.startTurn(index)
+		}
+		if isEligible(s, s.waiters[0].reservation, s.waiters[0].byteCount) && (next == nil || s.countMissingBytes() < next.countMissingBytes()) {
+			next = s
+		}
+	}
+	return next
+}
+
+func (s *share) countMissingBytes() int64 { return s.waiters[0].byteCount - s.deficitBytes }
 
 func (q *Queue) addWaiter(s *share, added *waiter) {
 	if len(s.waiters) == 0 {
@@ -247,9 +275,18 @@ func (q *Queue) removeWaiter(s *share, index int) {
 		s.deficitBytes, s.turnLength = 0, 0
 		q.waitingShares = slices.DeleteFunc(q.waitingShares, func(other *share) bool { return other == s })
 	case s.waiters[0].connection != connection || s.turnLength == maxTurnLength:
-		end := s.findEnd(connection)
-		s.waiters, s.turnLength = slices.Concat(s.waiters[end:], s.waiters[:end]), 0
+		// The connection goes last. The next is the first other one that continues a batch, if there is one.
+		end := s.findEnd(connection) % len(s.waiters)
+		next := s.waiters[end+max(slices.IndexFunc(s.waiters[end:], func(w *waiter) bool { return w.reservation.ContinuesBatch }), 0)]
+		s.startTurn(end)
+		start := slices.IndexFunc(s.waiters, func(w *waiter) bool { return w.connection == next.connection })
+		s.waiters = slices.Concat(s.waiters[start:s.findEnd(next.connection)], s.waiters[:start], s.waiters[s.findEnd(next.connection):])
 	}
+}
+
+// startTurn moves the waiters before index to the end.
+func (s *share) startTurn(index int) {
+	s.waiters, s.turnLength = slices.Concat(s.waiters[index:], s.waiters[:index]), 0
 }
 
 // findEnd returns the index after the waiters of connection, or after all if it has none.

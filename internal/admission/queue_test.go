@@ -3,6 +3,7 @@ package admission
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -13,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/internal/base/task"
-	"github.com/driftproof/driftproof/internal/testing/knownissue"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -150,6 +150,27 @@ func TestOversizedRequestsOfAllOwnersRunOneAtATime(t *testing.T) {
 	require.True(t, tryRequest(2, 4<<20), "a waiting oversized request delays no other owner")
 }
 
+// slowSender is an upload that takes byteDuration nanoseconds for each byte. Its methods may be called by several goroutines.
+type slowSender struct {
+	ctx           context.Context
+	abort         func()
+	byteDuration  float64
+	receivedBytes atomic.Int64
+}
+
+func (s *slowSender) GetReceivedBytes() int64 { return s.receivedBytes.Load() }
+
+func (s *slowSender) Abort() { s.abort() }
+
+func (s *slowSender) Read(buffer []byte) (int, error) {
+	byteCount := min(len(buffer), 16<<10)
+	if err := (task.System{}).Sleep(s.ctx, time.Duration(float64(byteCount)*s.byteDuration)); err != nil {
+		return 0, err
+	}
+	s.receivedBytes.Add(int64(byteCount))
+	return byteCount, nil
+}
+
 // tryUpload transfers requestBytes at a constant rate within duration, and reports whether it was neither refused nor aborted.
 func tryUpload(ctx context.Context, queue *Queue, tenantID uint64, requestBytes int64, duration time.Duration) bool {
 	memory, byteCount := queue.NewRequestReservation(Owner{TenantID: tenantID}, requestBytes)
@@ -157,14 +178,11 @@ func tryUpload(ctx context.Context, queue *Queue, tenantID uint64, requestBytes 
 		return false
 	}
 	defer memory.Release()
-	ctx, abort := context.WithCancel(ctx)
-	defer abort()
-	startedAt := time.Now()
-	countBytes := func() int64 {
-		return int64(float64(requestBytes) * time.Since(startedAt).Seconds() / duration.Seconds())
-	}
-	defer WatchTransfer(countBytes, memory.IsNeeded, abort)()
-	return task.System{}.Sleep(ctx, duration) == nil
+	sender := &slowSender{byteDuration: float64(duration) / float64(requestBytes)}
+	sender.ctx, sender.abort = context.WithCancel(ctx)
+	defer sender.abort()
+	_, err := memory.ReadUpload(ctx, sender, sender, int(requestBytes), wire.DefaultTimeout)
+	return err == nil
 }
 
 func TestSlowTransfersAboveTheCapacityComplete(t *testing.T) {
@@ -274,7 +292,68 @@ func TestWaitingUploadsDelayNoRequestThatFitsTheReserve(t *testing.T) {
 }
 
 func TestStalledUploadsBlockNoRequestAboveTheReserve(t *testing.T) {
-	require.True(knownissue.ExpectFailure(t), isAdmittedBesideTwoUploads(t, 24*time.Hour, time.Millisecond, 1<<20))
+	require.True(t, isAdmittedBesideTwoUploads(t, 24*time.Hour, time.Millisecond, 1<<20))
+}
+
+func TestSlowUploadsHoldOnlyTheirBuffers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue := NewAccount(4 * testCapacity).Calls
+		for tenantID := range uint64(2) {
+			go func() { assert.True(t, tryUpload(t.Context(), queue, tenantID, 4<<20, 32*time.Second)) }()
+		}
+		time.Sleep(time.Second)
+		for _, bufferBytes := range []int64{256 << 10, 1 << 20, 4 << 20} {
+			require.Equal(t, 2*bufferBytes, queue.getHeldBytes())
+			startedAt := time.Now()
+			require.True(t, tryUpload(t.Context(), queue, 2, 4<<20, 0))
+			require.Zero(t, time.Since(startedAt))
+			time.Sleep(5 * time.Second)
+		}
+		time.Sleep(time.Minute)
+		require.Zero(t, queue.getHeldBytes())
+	})
+}
+
+func TestSlowOversizedUploadDelaysNoFastOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue := NewQueue(testCapacity)
+		time.AfterFunc(time.Second, func() { assert.True(t, tryUpload(t.Context(), queue, 2, testCapacity, time.Millisecond)) })
+		require.True(t, tryUpload(t.Context(), queue, 1, testCapacity, 2*time.Minute))
+	})
+}
+
+// With a timeout that never ends, only the rule for reclaiming prevents a deadlock.
+func TestPartialUploadsDoNotDeadlock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const timeout = 1000 * time.Hour
+		queue := NewAccount(4 * testCapacity).Calls
+		var clients sync.WaitGroup
+		for seed := range uint64(60) {
+			clients.Go(func() {
+				random := rand.New(rand.NewPCG(seed, 0))
+				requestBytes := SmallBytes + random.IntN(testCapacity>>random.IntN(6))
+				memory, byteCount := queue.NewRequestReservation(Owner{TenantID: seed % 20}, int64(requestBytes))
+				defer memory.Release()
+				assert.NoError(t, memory.Acquire(t.Context(), nil, byteCount, timeout))
+				sender := &slowSender{ctx: t.Context(), abort: t.Fail, byteDuration: float64(random.IntN(10_000))}
+				data, err := memory.ReadUpload(t.Context(), sender, sender, requestBytes, timeout)
+				assert.NoError(t, err)
+				assert.Equal(t, requestBytes, len(data))
+				assert.LessOrEqual(t, queue.getHeldBytes(), queue.capacity+queue.reserveCapacity)
+			})
+		}
+		clients.Wait()
+		require.Zero(t, queue.heldBytes)
+		require.Zero(t, queue.passedBytes)
+		require.Empty(t, queue.shares)
+	})
+}
+
+func TestRequestsThatPassTheLargestOneDoNotStarveIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		floods := append(slices.Repeat([]flood{{1, 1 << 20}}, 30), flood{1, testCapacity / 2})
+		require.GreaterOrEqual(t, measureAdmittedBytes(t, floods...)[30], int64(10*testCapacity))
+	})
 }
 
 func TestOnlyDataFramesKeepATransferOpen(t *testing.T) {
@@ -318,7 +397,7 @@ func checkRandomReservations(t *testing.T, queue *Queue, maxBytes int64) {
 		callers.Wait()
 		require.Zero(t, queue.heldBytes)
 		require.Empty(t, queue.shares)
-		require.Zero(t, queue.heldReserveBytes)
+		require.Zero(t, queue.passedBytes)
 		require.Empty(t, queue.waitingShares)
 		require.Empty(t, queue.connectionBytes)
 		require.False(t, queue.isBlocked)

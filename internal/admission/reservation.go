@@ -10,13 +10,20 @@ import (
 // Reservation is an owner's hold on the bytes of one request or response. The zero value holds none, and can only be released.
 // Its methods are safe for concurrent use. It may be moved by a copy, except while it waits.
 type Reservation struct {
+	// ContinuesBatch gives the request's connection a turn before those of its owner that have started nothing.
+	ContinuesBatch bool
+
 	queue      *Queue
 	owner      Owner
 	connection any
 	// isOversized is set for a request that takes far more memory than it can be charged. Only one such runs at a time.
 	isOversized bool
-	// byteCount and reserveBytes are guarded by queue.mutex. reserveBytes is byteCount if they are in the queue's reserve, and otherwise 0.
-	byteCount, reserveBytes int64
+
+	// The fields below are guarded by queue.mutex. Other owners may use lentBytes <= byteCount, which a slow upload does not need yet.
+	byteCount, lentBytes int64
+	hasPassed            bool
+	// stepNumber counts the calls of reclaimBytes.
+	stepNumber int
 }
 
 // NewReservation returns an empty reservation. connection is comparable. Unless it is nil, the rule for owners
@@ -44,7 +51,7 @@ func (r *Reservation) TryResize(byteCount int64) bool {
 	if byteCount > r.byteCount {
 		return q.tryGrow(s, r, byteCount)
 	}
-	q.setBytes(s, r, byteCount, r.reserveBytes > 0)
+	q.setBytes(s, r, byteCount, min(r.lentBytes, byteCount), r.hasPassed)
 	q.admitWaiters()
 	return true
 }
@@ -65,7 +72,7 @@ func (r *Reservation) Acquire(ctx context.Context, connection any, byteCount int
 // The caller calls wait once. It fails with CODE_OVERLOADED when ctx is done, or in time to leave a tenth of timeout for the execution.
 func (r *Reservation) Enqueue(connection any, byteCount int64, timeout time.Duration) (wait func(ctx context.Context) error) {
 	q := r.queue
-	added := &waiter{reservation: r, connection: connection, byteCount: min(byteCount, q.getMaxCharge()), arrivedAt: time.Now(), admitted: make(chan struct{})}
+	added := r.newWaiter(connection, byteCount)
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	s := q.openShare(r.owner)
@@ -74,24 +81,30 @@ func (r *Reservation) Enqueue(connection any, byteCount int64, timeout time.Dura
 	case q.tryGrow(s, r, added.byteCount):
 		return func(context.Context) error { return nil }
 	// In a standing queue each request would be admitted just before its timeout, and then miss it.
-	case len(s.waiters) > 0 && added.arrivedAt.Sub(s.waiters[0].arrivedAt) > timeout/2:
+	case !r.ContinuesBatch && len(s.waiters) > 0 && added.arrivedAt.Sub(s.waiters[0].arrivedAt) > timeout/2:
 		return func(context.Context) error { return r.DescribeShortage(byteCount) }
 	}
 	q.waitCount.Add(1)
 	q.addWaiter(s, added)
 	q.admitWaiters()
-	return func(ctx context.Context) error {
-		ctx, cancel := context.WithDeadline(ctx, added.arrivedAt.Add(timeout-timeout/10))
-		defer cancel()
-		select {
-		case <-added.admitted:
-		case <-ctx.Done():
-			if q.cancelWaiter(s, added) {
-				return r.DescribeShortage(byteCount)
-			}
+	return func(ctx context.Context) error { return added.awaitAdmission(ctx, timeout) }
+}
+
+func (r *Reservation) newWaiter(connection any, byteCount int64) *waiter {
+	return &waiter{reservation: r, connection: connection, byteCount: min(byteCount, r.queue.getMaxCharge()), arrivedAt: time.Now(), admitted: make(chan struct{})}
+}
+
+func (w *waiter) awaitAdmission(ctx context.Context, timeout time.Duration) error {
+	ctx, cancel := context.WithDeadline(ctx, w.arrivedAt.Add(timeout-timeout/10))
+	defer cancel()
+	select {
+	case <-w.admitted:
+	case <-ctx.Done():
+		if w.reservation.queue.cancelWaiter(w) {
+			return w.reservation.DescribeShortage(w.byteCount)
 		}
-		return nil
 	}
+	return nil
 }
 
 // DescribeShortage returns the error for byteCount bytes that were not available.

@@ -7,7 +7,9 @@ import (
 	"slices"
 
 	"github.com/driftproof/driftproof/internal/base/hlc"
+	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/base/task"
+	"github.com/driftproof/driftproof/internal/kvclient/router"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -104,17 +106,54 @@ func (t *Tenant) WriteBatch(ctx context.Context, writes []Write) ([]WriteResult,
 	for _, write := range writes {
 		valueBytes += len(write.Value)
 	}
-	t.session.db.runParallelWrites(ctx, len(chains), valueBytes, func(chainIndex int) { t.writeChain(ctx, writes, chains[chainIndex], results) })
+	writeChain := func(chainIndex int) { t.writeChain(ctx, writes, chains[chainIndex], results, nil) }
+	if first := t.findFirstLargeChain(writes, chains); first >= 0 {
+		chains[0], chains[first] = chains[first], chains[0]
+		writeChain = t.newLargeBatchWriter(ctx, writes, chains, results)
+	}
+	t.session.db.runParallelWrites(ctx, len(chains), valueBytes, writeChain)
 	if t.absence != nil && !slices.ContainsFunc(results, func(result WriteResult) bool { return !t.isPinAbsent(result.Err) }) {
 		return nil, t.absence
 	}
 	return results, nil
 }
 
+// findFirstLargeChain returns a chain that starts with a large write to the node that gets the most such bytes. It returns -1 unless there are several.
+func (t *Tenant) findFirstLargeChain(writes []Write, chains [][]int) int {
+	first, largeCount, firstBytes, nodeBytes := -1, 0, 0, map[keyspace.NodeID]int{}
+	for chainIndex, chain := range chains {
+		if write := &writes[chain[0]]; len(write.Value) > router.LargeValueBytes {
+			largeCount++
+			leader := t.session.db.router.FindLeader(cmp.Or(t.pinnedID, t.findKnown().ID), write.Key)
+			if nodeBytes[leader] += len(write.Value); leader != 0 && nodeBytes[leader] > firstBytes {
+				first, firstBytes = chainIndex, nodeBytes[leader]
+			}
+		}
+	}
+	if largeCount < 2 {
+		return -1
+	}
+	return first
+}
+
+// newLargeBatchWriter returns a writeChain that sends no other chain if the node refuses the memory for the first. See router.LargeBatch.
+func (t *Tenant) newLargeBatchWriter(ctx context.Context, writes []Write, chains [][]int, results []WriteResult) func(chainIndex int) {
+	batch, firstIndex := &router.LargeBatch{Decided: t.session.db.runtime.NewSignal()}, chains[0][0]
+	ctx = router.WithLargeBatch(ctx, batch)
+	return func(chainIndex int) {
+		var skipError error
+		if chainIndex == 0 {
+			defer batch.Decide(true)
+		} else if batch.Decided.Wait(ctx) == nil && !batch.IsStarted() {
+			skipError = wire.Errorf(wire.Code_CODE_OVERLOADED, "not sent, because the node had no memory for writes[%d]", firstIndex)
+		}
+		t.writeChain(ctx, writes, chains[chainIndex], results, skipError)
+	}
+}
+
 // writeChain applies the writes at indexes, which have one key, and fills their results. It sends none after a result that can
-// still change: a delayed attempt or a repeat of the batch would apply that write after them.
-func (t *Tenant) writeChain(ctx context.Context, writes []Write, indexes []int, results []WriteResult) {
-	var skipError error
+// still change: a delayed attempt or a repeat of the batch would apply that write after them. With a skipError it sends none at all.
+func (t *Tenant) writeChain(ctx context.Context, writes []Write, indexes []int, results []WriteResult, skipError error) {
 	for _, index := range indexes {
 		result := &results[index]
 		if result.Err = cmp.Or(writes[index].validate(), skipError); result.Err != nil {

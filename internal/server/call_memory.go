@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"io"
 	"sync"
 	"time"
 
@@ -86,18 +87,18 @@ func (m *callMemory) AcquireWorkers(maxCount int) (grantedCount int, release fun
 	return grantedCount, workers.Release
 }
 
-// acquireRequest waits up to timeout for the memory of a large request of requestBytes.
-func (m *callMemory) acquireRequest(ctx context.Context, requestBytes int64, timeout time.Duration) error {
+// receiveRequest waits up to timeout for the memory of a large request, and returns up to requestBytes of reader.
+func (m *callMemory) receiveRequest(ctx context.Context, reader io.Reader, requestBytes int64, timeout time.Duration) ([]byte, error) {
 	if maxBytes := m.account.GetMaxCallBytes(); requestBytes > maxBytes {
-		return wire.Errorf(wire.Code_CODE_TOO_LARGE, "the request has %d bytes; this node's --memory limits one to %d", requestBytes, maxBytes)
+		return nil, wire.Errorf(wire.Code_CODE_TOO_LARGE, "the request has %d bytes; this node's --memory limits one to %d", requestBytes, maxBytes)
 	}
 	m.large, m.largeBytes = m.account.Calls.NewRequestReservation(m.owner, requestBytes)
 	m.usedBytes, m.hasLargeRequest = requestBytes, true
 	if err := m.large.Acquire(ctx, m.connection, m.largeBytes, timeout); err != nil {
-		return err
+		return nil, err
 	}
 	admission.AwaitHeap(requestBytes)
-	return nil
+	return m.large.ReadUpload(ctx, m.connection, reader, int(requestBytes), timeout)
 }
 
 // awaitRefusedBytes reports whether a read that has failed for lack of memory can be repeated, with that memory reserved.
@@ -120,10 +121,6 @@ func (m *callMemory) releaseExcess(encodedBytes int64) {
 }
 
 func (m *callMemory) isNeeded() bool { return m.large.IsNeeded() || m.small.IsNeeded() }
-
-func (m *callMemory) watchUpload() (stop func()) {
-	return admission.WatchTransfer(m.connection.GetReceivedBytes, m.isNeeded, m.connection.Abort)
-}
 
 func (m *callMemory) watchDownload() (stop func()) {
 	return admission.WatchTransfer(m.connection.GetSentBytes, m.isNeeded, m.connection.Abort)

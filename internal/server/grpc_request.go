@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -8,7 +9,6 @@ import (
 	"strings"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
@@ -21,8 +21,6 @@ import (
 const (
 	// maxRequestFields is above the field count of every valid request.
 	maxRequestFields = 2 * kvclient.MaxBatchLength
-	// readStepBytes bounds the part of a request that is in gRPC's buffers as well as in its own. Each step costs a round trip.
-	readStepBytes = 8 << 20
 	// windowBytes is what a client can send to a call that does not read.
 	windowBytes = 64 << 10
 	// tenantField is the number of the tenant's name in every request, and requestPrefixBytes covers that field.
@@ -32,8 +30,18 @@ const (
 // messageReader is implemented by gRPC's server transport stream. RecvMsg, its public counterpart, reveals
 // the length of a message only once all of it is in memory.
 type messageReader interface {
-	ReadMessageHeader(header []byte) error
-	Read(byteCount int) (mem.BufferSlice, error)
+	// ReadMessageHeader fills buffer with the stream's next bytes, whatever they are.
+	ReadMessageHeader(buffer []byte) error
+}
+
+// requestReader is an io.Reader of a request's known length. Each call fills its buffer, and may cost a round trip.
+type requestReader struct{ messageReader }
+
+func (r requestReader) Read(buffer []byte) (int, error) {
+	if err := r.ReadMessageHeader(buffer); err != nil {
+		return 0, refuseIncompleteMessage(err)
+	}
+	return len(buffer), nil
 }
 
 func getMessageReader(ctx context.Context) messageReader {
@@ -93,9 +101,9 @@ func receiveMessage(ctx context.Context, memory *callMemory, reader messageReade
 		if err := memory.Reserve(length); err != nil {
 			return nil, err
 		}
-		return readMessage(reader, nil, int(length))
+		return readMessage(reader, length)
 	}
-	prefix, err := readMessage(reader, nil, requestPrefixBytes)
+	prefix, err := readMessage(reader, requestPrefixBytes)
 	if err != nil {
 		return nil, err
 	}
@@ -105,11 +113,7 @@ func receiveMessage(ctx context.Context, memory *callMemory, reader messageReade
 	if !window.TryResize(windowBytes) {
 		return nil, window.DescribeShortage(windowBytes)
 	}
-	if err := memory.acquireRequest(ctx, length, getCallTimeout(ctx)); err != nil {
-		return nil, err
-	}
-	defer memory.watchUpload()()
-	return readMessage(reader, prefix, int(length))
+	return memory.receiveRequest(ctx, io.MultiReader(bytes.NewReader(prefix), requestReader{reader}), length, getCallTimeout(ctx))
 }
 
 // findTenantName returns the first field of the request that starts with prefix, or "" if that is not its tenant.
@@ -122,18 +126,10 @@ func findTenantName(prefix []byte) string {
 	return name
 }
 
-// readMessage returns length bytes, of which prefix has been read before.
-func readMessage(reader messageReader, prefix []byte, length int) ([]byte, error) {
+func readMessage(reader messageReader, length int64) ([]byte, error) {
 	data := make([]byte, length)
-	for rest := data[copy(data, prefix):]; len(rest) > 0; {
-		buffers, err := reader.Read(min(len(rest), readStepBytes))
-		if err != nil {
-			return nil, refuseIncompleteMessage(err)
-		}
-		rest = rest[buffers.CopyTo(rest):]
-		buffers.Free()
-	}
-	return data, nil
+	_, err := requestReader{reader}.Read(data)
+	return data, err
 }
 
 // refuseIncompleteMessage distinguishes a stream that its client ended early from one that timed out or failed.

@@ -23,39 +23,39 @@ func receiveBody(request *http.Request, route *route, timeout time.Duration, mem
 	if length > route.maxBodyBytes {
 		return nil, refuseLongBody(route, "", length, route.maxBodyBytes)
 	}
-	var reader io.Reader = request.Body
-	if length < 0 {
-		if body, err = io.ReadAll(io.LimitReader(reader, admission.SmallBytes+1)); err != nil {
-			return nil, refuseIncompleteBody(err)
-		}
-		reader, length = io.MultiReader(bytes.NewReader(body), reader), int64(len(body))
-		if length > admission.SmallBytes {
-			length = min(route.maxBodyBytes, memory.account.GetMaxCallBytes())
-		}
-	}
-	if length > admission.SmallBytes {
-		if err := memory.acquireRequest(request.Context(), length, timeout); err != nil {
-			return nil, err
-		}
-		defer memory.watchUpload()()
-	}
-	if request.ContentLength >= 0 {
+	switch {
+	case length >= 0 && length <= admission.SmallBytes:
 		body = make([]byte, length)
-		_, err = io.ReadFull(reader, body)
-	} else {
-		body, err = io.ReadAll(io.LimitReader(reader, length+1))
+		_, err = io.ReadFull(request.Body, body)
+	case length > 0:
+		body, err = memory.receiveRequest(request.Context(), request.Body, length, timeout)
+	default:
+		body, err = receiveChunkedBody(request, route, timeout, memory)
 	}
-	if err != nil {
-		return nil, refuseIncompleteBody(err)
-	}
-	if limit := min(length, route.maxBodyBytes); int64(len(body)) > limit {
-		return nil, refuseLongBody(route, "at least ", int64(len(body)), limit)
-	}
-	return body, nil
+	return body, refuseIncompleteBody(err)
 }
 
-// refuseIncompleteBody distinguishes a transfer that timed out or failed from a body that is shorter than declared, or badly chunked.
+// receiveChunkedBody reserves the route's limit for a body that is not small.
+func receiveChunkedBody(request *http.Request, route *route, timeout time.Duration, memory *callMemory) ([]byte, error) {
+	limit := min(route.maxBodyBytes, memory.account.GetMaxCallBytes())
+	body, err := io.ReadAll(io.LimitReader(request.Body, min(limit, admission.SmallBytes)+1))
+	excessBytes := int64(len(body)) - limit
+	if err == nil && excessBytes <= 0 && len(body) > admission.SmallBytes {
+		if body, err = memory.receiveRequest(request.Context(), io.MultiReader(bytes.NewReader(body), request.Body), limit, timeout); err == nil {
+			excessBytes, err = io.Copy(io.Discard, io.LimitReader(request.Body, 1))
+		}
+	}
+	if excessBytes > 0 {
+		return nil, refuseLongBody(route, "at least ", limit+1, limit)
+	}
+	return body, err
+}
+
+// refuseIncompleteBody distinguishes a transfer that timed out or failed from a body that is shorter than declared, or badly chunked. It keeps nil and a refusal.
 func refuseIncompleteBody(err error) error {
+	if _, isRefusal := errors.AsType[*wire.Error](err); isRefusal || err == nil {
+		return err
+	}
 	if _, isTransient := errors.AsType[net.Error](err); isTransient {
 		return describeFailedTransfer(err)
 	}

@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
 
 	pb "github.com/driftproof/driftproof/api/driftproof/v1"
@@ -20,13 +19,12 @@ import (
 // failedStream is a messageReader whose reads fail with err.
 type failedStream struct{ err error }
 
-func (s failedStream) ReadMessageHeader([]byte) error    { return s.err }
-func (s failedStream) Read(int) (mem.BufferSlice, error) { return nil, s.err }
+func (s failedStream) ReadMessageHeader([]byte) error { return s.err }
 
 func TestTransferThatTimesOutIsUnavailable(t *testing.T) {
-	_, err := readMessage(failedStream{status.Error(codes.DeadlineExceeded, "context deadline exceeded")}, nil, 1)
+	_, err := readMessage(failedStream{status.Error(codes.DeadlineExceeded, "context deadline exceeded")}, 1)
 	require.Equal(t, wire.Code_CODE_UNAVAILABLE, wire.CodeOf(err))
-	_, err = readMessage(failedStream{io.ErrUnexpectedEOF}, nil, 1)
+	_, err = readMessage(failedStream{io.ErrUnexpectedEOF}, 1)
 	require.Equal(t, wire.Code_CODE_INVALID_ARGUMENT, wire.CodeOf(err))
 
 	recorder := httptest.NewRecorder()

@@ -418,6 +418,8 @@ type Request struct {
 	ReservedBytes uint32 `protobuf:"varint,330,opt,name=reserved_bytes,json=reservedBytes,proto3" json:"reserved_bytes,omitempty"`
 	// The ID of that ping. The large request has it before its key, where a node reads it before the value. A ping with it ends the reservation.
 	ReservationId uint64 `protobuf:"varint,331,opt,name=reservation_id,json=reservationId,proto3" json:"reservation_id,omitempty"`
+	// With reserved_bytes: a node has admitted another write of the same batch, so this one precedes its owner's other requests.
+	ContinuesBatch bool `protobuf:"varint,332,opt,name=continues_batch,json=continuesBatch,proto3" json:"continues_batch,omitempty"`
 	// The keys that a timestamp read compares. Cluster version 3 ignores them.
 	CheckedKeys []*CheckedKey `protobuf:"bytes,130,rep,name=checked_keys,json=checkedKeys,proto3" json:"checked_keys,omitempty"`
 	// A timestamp read ends the hold of this reader, and then holds writes to checked_keys for up to hold_ms.
@@ -737,6 +739,13 @@ func (x *Request) GetReservationId() uint64 {
 		return x.ReservationId
 	}
 	return 0
+}
+
+func (x *Request) GetContinuesBatch() bool {
+	if x != nil {
+		return x.ContinuesBatch
+	}
+	return false
 }
 
 func (x *Request) GetCheckedKeys() []*CheckedKey {
@@ -1580,7 +1589,7 @@ var File_internal_wire_request_proto protoreflect.FileDescriptor
 
 const file_internal_wire_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/request.proto\x12\x16driftproof.internal.v1\x1a\x19internal/wire/shard.proto\x1a\x1binternal/wire/version.proto\"\xbc\f\n" +
+	"\x1binternal/wire/request.proto\x12\x16driftproof.internal.v1\x1a\x19internal/wire/shard.proto\x1a\x1binternal/wire/version.proto\"\xe6\f\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12?\n" +
 	"\toperation\x18\x02 \x01(\x0e2!.driftproof.internal.v1.OperationR\toperation\x12\x19\n" +
@@ -1630,7 +1639,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x12checks_fence_first\x18\x1f \x01(\bR\x10checksFenceFirst\x12'\n" +
 	"\x10relay_to_node_id\x18  \x01(\x04R\rrelayToNodeId\x12&\n" +
 	"\x0ereserved_bytes\x18\xca\x02 \x01(\rR\rreservedBytes\x12&\n" +
-	"\x0ereservation_id\x18\xcb\x02 \x01(\x04R\rreservationId\x12F\n" +
+	"\x0ereservation_id\x18\xcb\x02 \x01(\x04R\rreservationId\x12(\n" +
+	"\x0fcontinues_batch\x18\xcc\x02 \x01(\bR\x0econtinuesBatch\x12F\n" +
 	"\fchecked_keys\x18\x82\x01 \x03(\v2\".driftproof.internal.v1.CheckedKeyR\vcheckedKeys\x12\x1c\n" +
 	"\treader_id\x18\x83\x01 \x01(\x06R\breaderId\x12\x18\n" +
 	"\ahold_ms\x18\x84\x01 \x01(\rR\x06holdMs\x12)\n" +

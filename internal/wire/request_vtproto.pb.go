@@ -61,6 +61,7 @@ func (m *Request) CloneVT() *Request {
 	r.RelayToNodeId = m.RelayToNodeId
 	r.ReservedBytes = m.ReservedBytes
 	r.ReservationId = m.ReservationId
+	r.ContinuesBatch = m.ContinuesBatch
 	r.ReaderId = m.ReaderId
 	r.HoldMs = m.HoldMs
 	r.OmitOtherNodes = m.OmitOtherNodes
@@ -424,6 +425,18 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ContinuesBatch {
+		i--
+		if m.ContinuesBatch {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x14
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.ReservationId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReservationId))
@@ -1709,6 +1722,9 @@ func (m *Request) SizeVT() (n int) {
 	if m.ReservationId != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReservationId))
 	}
+	if m.ContinuesBatch {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2910,6 +2926,26 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 332:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ContinuesBatch", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ContinuesBatch = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5713,6 +5749,26 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 332:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ContinuesBatch", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ContinuesBatch = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

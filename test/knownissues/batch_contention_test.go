@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/client"
-	"github.com/driftproof/driftproof/internal/testing/knownissue"
 	"github.com/driftproof/driftproof/internal/tools/localcluster"
 )
 
@@ -46,6 +45,6 @@ func TestLargeBatchesOfManyGoClientsComplete(t *testing.T) {
 	}, nil)
 	t.Logf("%d writes were acknowledged, and %d batches completed", writeCount.Load(), completeBatchCount.Load())
 	require.Positive(t, writeCount.Load(), "acknowledged writes")
-	require.Greater(knownissue.ExpectFailure(t), completeBatchCount.Load()*batchLength, writeCount.Load()/2,
+	require.Greater(t, completeBatchCount.Load()*batchLength, writeCount.Load()/2,
 		"of %d acknowledged writes, those in complete batches", writeCount.Load())
 }

@@ -2,8 +2,8 @@
 package admissiontest
 
 import (
+	"crypto/rand"
 	"math"
-	"strconv"
 	"testing"
 	"time"
 
@@ -19,28 +19,20 @@ func FillShare(t testing.TB, queue *admission.Queue, owner admission.Owner) (rel
 	return memory.Release
 }
 
-// FillQueue gives all of queue and its reserve to owners of its own, until release.
+// FillQueue gives all that remains of queue and its reserve to owners of its own, until release.
 func FillQueue(t testing.TB, queue *admission.Queue) (release func()) {
-	first, second := FillShare(t, queue, admission.Owner{TenantName: "first holder"}), FillShare(t, queue, admission.Owner{TenantName: "second holder"})
-	releaseReserve := FillReserve(t, queue)
-	return func() {
-		first()
-		second()
-		releaseReserve()
-	}
-}
-
-// FillReserve gives the reserve of a full queue to owners of its own, until release.
-func FillReserve(t testing.TB, queue *admission.Queue) (release func()) {
-	var releases []func()
-	for byteCount := queue.GetReserveCapacity() / 2; byteCount > 0; byteCount /= 2 {
-		memory := queue.NewReservation(admission.Owner{TenantName: "holder of " + strconv.FormatInt(byteCount, 10)}, nil)
-		require.True(t, memory.TryResize(byteCount))
-		releases = append(releases, memory.Release)
+	var holders []*admission.Reservation
+	for byteCount := int64(1 << 40); byteCount > 0; {
+		memory := new(queue.NewReservation(admission.Owner{TenantName: t.Name() + rand.Text()}, nil))
+		if memory.TryResize(byteCount) {
+			holders = append(holders, memory)
+		} else {
+			byteCount /= 2
+		}
 	}
 	return func() {
-		for _, release := range releases {
-			release()
+		for _, memory := range holders {
+			memory.Release()
 		}
 	}
 }

@@ -69,6 +69,9 @@ func NewPool(config Config) *Pool {
 // Call implements router.Caller. It overwrites request.Id.
 func (p *Pool) Call(ctx context.Context, address string, request *wire.Request) (*wire.Response, error) {
 	if p.config.Local != nil && address == p.config.LocalAddress && p.ctx.Err() == nil {
+		if len(request.Value) > maxBatchBytes {
+			router.GetLargeBatch(ctx).Decide(true)
+		}
 		return p.callLocal(ctx, request)
 	}
 	size := request.SizeVT()

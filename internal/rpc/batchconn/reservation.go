@@ -13,11 +13,13 @@ import (
 // callWithReservation sends a large request of size bytes once the node has reserved its memory. A node
 // from before reservations answers the ping at once, and then stops reading the stream until it has that memory.
 func (c *connection) callWithReservation(ctx context.Context, request *wire.Request, size int) (*wire.Response, error) {
-	startedAt := time.Now()
+	startedAt, batch := time.Now(), router.GetLargeBatch(ctx)
 	ping := &wire.Request{
 		Operation: wire.Operation_OPERATION_PING, TenantId: request.TenantId, TimeoutMs: request.TimeoutMs, ReservedBytes: uint32(size + frameOverheadBytes),
+		ContinuesBatch: batch.IsStarted(),
 	}
 	response, err := c.call(ctx, ping)
+	batch.Decide(response.GetCode() != wire.Code_CODE_OVERLOADED)
 	switch {
 	case errors.Is(err, router.ErrNotSent):
 		return nil, err

@@ -3,6 +3,8 @@ package batchserver
 import (
 	"cmp"
 	"context"
+	"io"
+	"sync/atomic"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/admission"
@@ -25,6 +27,7 @@ func (s *serverStream) startUpload(ping *wire.Request) {
 	id, owner, timeout := ping.Id, s.getOwner(ping.TenantId), cmp.Or(ping.GetTimeout(), wire.DefaultTimeout)
 	ctx, cancel := context.WithTimeout(s.writer.Context(), timeout)
 	memory, byteCount := s.account.Streams.NewRequestReservation(owner, int64(ping.ReservedBytes))
+	memory.ContinuesBatch = ping.ContinuesBatch
 	started := &upload{memory: memory, frameBytes: int(ping.ReservedBytes), cancel: cancel}
 	err := s.startWait(ctx, owner, &started.memory, byteCount, timeout, func(err error) {
 		defer s.endUpload(id, started)
@@ -32,11 +35,11 @@ func (s *serverStream) startUpload(ping *wire.Request) {
 			s.sendStatus(wire.ErrorResponse(err).WithID(id))
 			return
 		}
+		defer started.memory.WatchUpload(uploadSender{s.writer}, 0)()
 		s.mutex.Lock()
 		started.isGranted = true
 		s.mutex.Unlock()
 		s.sendStatus(&wire.Response{Id: id})
-		defer s.watchUpload(&started.memory)()
 		<-ctx.Done()
 	})
 	if err != nil {
@@ -86,9 +89,10 @@ func (s *serverStream) startWait(ctx context.Context, owner admission.Owner, mem
 	return nil
 }
 
-func (s *serverStream) watchUpload(memory *admission.Reservation) (stop func()) {
-	return admission.WatchTransfer(s.writer.GetReceivedBytes, memory.IsNeeded, s.writer.Close)
-}
+// uploadSender implements admission.Sender.
+type uploadSender struct{ streamWriter }
+
+func (s uploadSender) Abort() { s.Close() }
 
 // receiveFrame reads a large request only once it has memory. The frame is empty if the request was refused. memory is nil for a small one.
 func (s *serverStream) receiveFrame(stream *framing.Stream) (frame []byte, memory *admission.Reservation, err error) {
@@ -96,36 +100,60 @@ func (s *serverStream) receiveFrame(stream *framing.Stream) (frame []byte, memor
 	if err != nil {
 		return nil, nil, err
 	}
-	if id, isLarge := findLargeRequest(prefix, size); isLarge {
-		if memory, err = s.admitFrame(prefix, size); err != nil {
-			s.sendStatus(wire.ErrorResponse(err).WithID(id))
-			return nil, nil, stream.DiscardFrame(size)
-		}
-		defer s.watchUpload(memory)()
+	id, isLarge := findLargeRequest(prefix, size)
+	if !isLarge {
+		frame, err = stream.ReadFrame(nil)
+		return frame, nil, err
+	}
+	// The requests behind the frame wait with it, so it has the default timeout, or twice that if it names a longer one before its value.
+	timeout := min(max(time.Duration(uint32(findPrefixField(prefix, timeoutField)))*time.Millisecond, wire.DefaultTimeout), 2*wire.DefaultTimeout)
+	reader := &keepaliveReader{stream: s}
+	reader.scheduleKeepalive()
+	defer reader.isClosed.Store(true)
+	memory, err = s.admitFrame(prefix, size, timeout)
+	if reader.frame = stream.OpenFrame(size); err == nil {
 		admission.AwaitHeap(int64(size))
+		if frame, err = memory.ReadUpload(stream.Context(), uploadSender{stream}, reader, size, timeout); len(frame) == size {
+			return frame, memory, nil
+		}
 	}
-	if frame, err = stream.ReadFrame(nil); err != nil {
-		memory.Release()
+	if memory.Release(); wire.CodeOf(err) != wire.Code_CODE_OVERLOADED {
+		return nil, nil, cmp.Or(err, io.ErrUnexpectedEOF)
 	}
-	return frame, memory, err
+	s.sendStatus(wire.ErrorResponse(err).WithID(id))
+	_, err = io.Copy(io.Discard, reader)
+	return nil, nil, err
 }
 
 // admitFrame blocks the stream if the frame has no reservation, as that of a released client does not.
-// The requests behind it wait too, so it has the default timeout, or twice that if it names a longer one before its value.
-func (s *serverStream) admitFrame(prefix []byte, size int) (*admission.Reservation, error) {
+func (s *serverStream) admitFrame(prefix []byte, size int, timeout time.Duration) (*admission.Reservation, error) {
 	if claimed := s.claimUpload(findPrefixField(prefix, reservationIDField), size); claimed != nil {
 		return claimed, nil
 	}
-	timeout := max(time.Duration(uint32(findPrefixField(prefix, timeoutField)))*time.Millisecond, wire.DefaultTimeout)
 	memory, byteCount := s.account.Streams.NewRequestReservation(s.getOwner(findPrefixField(prefix, tenantIDField)), int64(size))
-	wait, finished := memory.Enqueue(s, byteCount, min(timeout, 2*wire.DefaultTimeout)), make(chan error)
-	go func() { finished <- wait(s.writer.Context()) }()
-	for ticks := time.Tick(batchwire.PingInterval); ; {
-		select {
-		case err := <-finished:
-			return &memory, err
-		case <-ticks:
-			s.sendKeepalive()
+	return &memory, memory.Acquire(s.writer.Context(), s, byteCount, timeout)
+}
+
+// keepaliveReader sends keepalives while the node waits for memory instead of reading frame, because the client's ping is behind that frame.
+type keepaliveReader struct {
+	stream              *serverStream
+	frame               io.Reader
+	isReading, isClosed atomic.Bool
+}
+
+func (r *keepaliveReader) Read(buffer []byte) (int, error) {
+	r.isReading.Store(true)
+	defer r.isReading.Store(false)
+	return r.frame.Read(buffer)
+}
+
+func (r *keepaliveReader) scheduleKeepalive() {
+	time.AfterFunc(batchwire.PingInterval, func() {
+		if r.isClosed.Load() {
+			return
 		}
-	}
+		if r.scheduleKeepalive(); !r.isReading.Load() {
+			r.stream.sendKeepalive()
+		}
+	})
 }

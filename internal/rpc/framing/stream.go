@@ -139,10 +139,10 @@ func (s *Stream) PeekFrame(prefixBytes int) (size int, prefix []byte, err error)
 	return size, prefix[HeaderBytes:], nil
 }
 
-// DiscardFrame skips the frame whose size PeekFrame has returned.
-func (s *Stream) DiscardFrame(size int) error {
-	_, err := s.reader.Discard(HeaderBytes + size)
-	return err
+// OpenFrame returns the bytes of the frame whose size PeekFrame has returned. The caller reads all of them before the next frame.
+func (s *Stream) OpenFrame(size int) io.Reader {
+	_, _ = s.reader.Discard(HeaderBytes) // Buffered bytes cannot fail.
+	return io.LimitReader(s.reader, int64(size))
 }
 
 func (s *Stream) peekHeader(maxBytes int) (header uint32, size int, err error) {
