@@ -18,7 +18,7 @@ import (
 // unrestrictedFields lists, by message, the fields to which any caller that may send the operation may give any value.
 var unrestrictedFields = map[protoreflect.Name]string{
 	"Request": `
-		id operation shard_id tenant_id key value timeout_ms after at relay_to_node_id reserved_bytes reservation_id
+		id operation shard_id tenant_id key value timeout_ms after at relay_to_node_id reserved_bytes reservation_id continues_batch
 		request_id first_attempt is_first_attempt condition expected_timestamp checks_fence_first
 		require_quorum allow_lease allow_follower max_value_bytes history_before
 		omit_other_nodes end_key limit since reverse keys_only usage_only with_checksums with_all_deletes
