@@ -16,6 +16,10 @@ The backup of 38 MiB now takes 335 and 340 s, and 303 s if each node in turn is 
 **Cost.** The first silence fails the calls as early as before, so their pages are transferred again: the first record arrived after 105 and 115 s.
 After that, the connection has the longer limit of a slow round trip, up to 4.2 s, before the ping's response instead of after it.
 
-**Open.** A silence of 2 s closes a stream that has not measured a slow round trip, and one of 5.8 s closes any.
-With delays of 3 and 3.7 s and the client's half of the fix, the backup advanced by only 3 MiB in two minutes, and a snapshot's renewal failed. Marked: `TestPagesCompleteWithGapsOfSeveralSeconds`.
+**Longer gaps.** A silence of 2 s closed a stream that has not measured a slow round trip, and one of 5.8 s closed any.
+With delays of 3 and 3.7 s and the client's half of the fix, the backup advanced by only 3 MiB in two minutes, and a snapshot's renewal failed.
 Ignoring a silence while another connection downloads was rejected by reasoning: it would delay the failover from a dead node.
+
+A connection whose silence has failed a transfer now keeps its stream for half of that transfer's idle timeout, and a late ping counts as a round trip of up to that length.
+The calls still fail at once and go to another node, so a failover is as fast as before. `TestPagesCompleteWithGapsOfSeveralSeconds`, with gaps of 10 s, passes. It was not repeated with a real proxy.
+Doubling the limit after each silence was rejected on paper: nodes use the same client, and would redial late after a long partition.

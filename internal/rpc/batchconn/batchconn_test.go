@@ -237,7 +237,7 @@ func TestSlowResponseIsNotSilence(t *testing.T) {
 func TestSlowRoundTripExtendsTheSilenceLimitUntilItEnds(t *testing.T) {
 	target := newConnection("node", Config{})
 	startHeldCall := func() *call {
-		pending := &call{result: make(chan callResult, 1)}
+		pending := &call{ctx: t.Context(), result: make(chan callResult, 1)}
 		_, err := target.enqueueCall(t.Context(), newPut(nil), pending)
 		require.NoError(t, err)
 		return pending
@@ -262,7 +262,7 @@ func TestSlowRoundTripExtendsTheSilenceLimitUntilItEnds(t *testing.T) {
 
 func TestLargeRequestExtendsTheSilenceLimit(t *testing.T) {
 	target := newConnection("node", Config{})
-	pending := &call{result: make(chan callResult, 1)}
+	pending := &call{ctx: t.Context(), result: make(chan callResult, 1)}
 	_, err := target.enqueueCall(t.Context(), newPut(make([]byte, 10*uploadBytesPerTick)), pending)
 	require.NoError(t, err)
 	_, _ = target.checkCalls(failTicks + 9)
@@ -273,7 +273,7 @@ func TestLargeRequestExtendsTheSilenceLimit(t *testing.T) {
 
 func TestServerWithoutKeepalivesGetsTheWholeUploadTime(t *testing.T) {
 	target := newConnection("node", Config{})
-	target.calls[1] = &call{size: 4 << 20}
+	target.calls[1] = &call{ctx: t.Context(), size: 4 << 20}
 	require.Equal(t, maxUploadTicks, target.countUploadTicks())
 	target.setStream(&framing.Stream{})
 	require.Equal(t, 4*maxUploadTicks, target.countUploadTicks())

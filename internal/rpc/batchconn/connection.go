@@ -67,6 +67,8 @@ type connection struct {
 	roundTripTicks int
 	// latePingID was timedPingID when a silence of an open stream last failed the calls.
 	latePingID uint64
+	// idleTicks is the router.IdleTimeout of the last such call that a silence has failed, or 0.
+	idleTicks int
 	// failure is not nil while the node is unreachable or silent. calls is then empty.
 	failure error
 }
@@ -200,9 +202,9 @@ func (c *connection) appendPing() {
 	c.scheduleWrite()
 }
 
-// countPingTicks returns the age of the timed ping, up to redialTicks. It requires c.mutex.
+// countPingTicks returns the age of the timed ping, up to getRedialTicks. It requires c.mutex.
 func (c *connection) countPingTicks() int {
-	return min(int(time.Since(c.timedPingAt)/tickInterval), redialTicks)
+	return min(int(time.Since(c.timedPingAt)/tickInterval), c.getRedialTicks())
 }
 
 // takeBatch is the stream's framing.Source.

@@ -107,13 +107,18 @@ func (c *connection) checkCalls(silentTicks int) (isIdle bool, err error) {
 	limit := c.silences.getFailTicks()
 	switch {
 	case c.failure != nil:
-		if silentTicks >= redialTicks+extraTicks {
+		if silentTicks >= c.getRedialTicks()+extraTicks {
 			return false, describeSilence(silentTicks)
 		}
 	// One late response may come from a pause of the node, so a slow round trip is measured again at once.
 	case silentTicks == pingTicks, extraTicks > 0 && c.timedPingID == 0:
 		c.appendPing()
 	case silentTicks >= limit+extraTicks && silentTicks >= limit+extraTicks+c.countUploadTicks():
+		for _, pending := range c.calls {
+			if timeout := router.GetIdleTimeout(pending.ctx); timeout != nil {
+				c.idleTicks = int(countTicks(timeout.Duration))
+			}
+		}
 		c.failCalls(describeSilence(silentTicks))
 		c.appendPing()
 		if c.stream != nil {
@@ -129,6 +134,9 @@ func (c *connection) checkCalls(silentTicks int) (isIdle bool, err error) {
 	}
 	return isIdle, nil
 }
+
+// getRedialTicks keeps a silent stream for half of a transfer's idle timeout, because a new one would wait in the same slow link. It requires c.mutex.
+func (c *connection) getRedialTicks() int { return max(redialTicks, c.idleTicks/2) }
 
 // resumeAfterSilence handles bytes that arrive after a silence has failed the calls. On a slow link the ping's response can be minutes
 // behind those of the failed calls, so its age serves as the round trip until then, or each gap would fail the repeats too. It requires c.mutex.

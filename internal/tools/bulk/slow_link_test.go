@@ -22,7 +22,6 @@ import (
 	"github.com/driftproof/driftproof/internal/rpc/batchserver"
 	"github.com/driftproof/driftproof/internal/rpc/batchwire"
 	"github.com/driftproof/driftproof/internal/rpc/framing/framingtest"
-	"github.com/driftproof/driftproof/internal/testing/knownissue"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -250,11 +249,7 @@ func TestPagesCompleteAfterAGapFailsTheirFirstAttempts(t *testing.T) {
 }
 
 func TestPagesCompleteWithGapsOfSeveralSeconds(t *testing.T) {
-	err := readPagesInBursts(t, 10*time.Second) // The gap exceeds every extension of the silence limit.
-	if err != nil {
-		require.ErrorContains(t, err, "request timed out")
-	}
-	require.NoError(knownissue.ExpectFailure(t), err)
+	require.NoError(t, readPagesInBursts(t, 10*time.Second))
 }
 
 func TestRenewalPassesFullPagesThatFollowEmptyOnes(t *testing.T) {
