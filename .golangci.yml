@@ -23,13 +23,14 @@ linters:
       rules:
         foundation:
           list-mode: lax
-          files: ["!$test", "**/internal/base/hlc/*.go", "**/internal/cluster/health/*.go", "**/internal/cluster/exitnotice/*.go", "**/internal/base/keyspace/*.go", "**/internal/base/task/*.go", "**/internal/security/certs/*.go", "**/internal/base/pacing/*.go",
+          files: ["!$test", "**/internal/base/hlc/*.go", "**/internal/cluster/health/*.go", "**/internal/cluster/exitnotice/*.go", "**/internal/base/keyspace/*.go", "**/internal/base/task/*.go", "**/internal/security/certs/*.go", "**/internal/base/pacing/*.go", "**/internal/base/ratelimit/*.go",
             "**/internal/base/clusterversion/*.go", "**/internal/rpc/connlimit/*.go", "**/internal/storage/valuefile/*.go", "**/internal/storage/diskspace/*.go", "**/internal/base/durable/*.go", "**/internal/tools/jsonlines/*.go"]
           deny: &module
             - pkg: github.com/driftproof/driftproof
               desc: imports point downward only; see the layers in docs/architecture.md
           allow:
             - github.com/driftproof/driftproof/internal/base/durable
+            - github.com/driftproof/driftproof/internal/base/ratelimit
         wire:
           list-mode: lax
           files: ["!$test", "**/internal/wire/*.go"]
@@ -105,6 +106,7 @@ linters:
             - github.com/driftproof/driftproof/internal/base/clusterversion
             - github.com/driftproof/driftproof/internal/base/hlc
             - github.com/driftproof/driftproof/internal/base/keyspace
+            - github.com/driftproof/driftproof/internal/base/ratelimit
             - github.com/driftproof/driftproof/internal/kvclient/router
             - github.com/driftproof/driftproof/internal/replica/store
             - github.com/driftproof/driftproof/internal/base/task

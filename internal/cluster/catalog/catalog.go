@@ -20,6 +20,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/base/hlc"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/base/ratelimit"
 	"github.com/driftproof/driftproof/internal/base/task"
 	"github.com/driftproof/driftproof/internal/kvclient/router"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -62,7 +63,7 @@ type Catalog struct {
 	// highWater is a timestamp that the catalog's shard has reached. Later transactions read and commit above it.
 	highWater     atomic.Uint64
 	runningClock  runningClock
-	snapshotRates snapshotRates
+	snapshotRates ratelimit.Buckets[uint64]
 	listLimiter   listLimiter
 	// snapshots is nil until a transaction has listed them.
 	snapshots atomic.Pointer[snapshotCache]

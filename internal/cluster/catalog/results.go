@@ -37,7 +37,6 @@ func (t *transaction) putResult(key string, result *wire.ResultRecord) {
 // ExpireResults deletes the results whose lifetime has passed both by the clock and by the running time.
 // It ignores the safe point, which a snapshot can stop for years.
 func (c *Catalog) ExpireResults(ctx context.Context) error {
-	c.snapshotRates.removeIdle(c.config.Runtime.Now())
 	t, err := c.beginTransaction(ctx)
 	if err != nil {
 		return err

@@ -64,7 +64,7 @@ func (c *Catalog) CreateSnapshot(ctx context.Context, origin Origin, request *wi
 // prepareSnapshot returns the timestamp that the snapshot's transaction must read above. It refuses a tenant that did not exist at request.At.
 func (c *Catalog) prepareSnapshot(ctx context.Context, origin Origin, request *wire.CreateSnapshotRequest) (lowerBound hlc.Timestamp, err error) {
 	if origin.IsTenantToken {
-		if err := c.snapshotRates.admitCreation(request.TenantId, c.config.Runtime.Now()); err != nil {
+		if err := c.admitCreation(request.TenantId); err != nil {
 			return 0, err
 		}
 	}

@@ -12,6 +12,8 @@ import (
 	"runtime"
 	"sync"
 	"time"
+
+	"github.com/driftproof/driftproof/internal/base/ratelimit"
 )
 
 // Class selects the limit that a connection counts toward.
@@ -64,7 +66,7 @@ type Limiter struct {
 	// handshakePeriod replaces it from a connection's first byte until EndHandshake, except while it waits for a turn. handshakePeriod >= gracePeriod.
 	handshakePeriod time.Duration
 	handshakes      *handshakeLimiter
-	ownerRates      ownerRates
+	ownerRates      ratelimit.Buckets[any]
 
 	mutex   sync.Mutex
 	classes [ClassCount]classState

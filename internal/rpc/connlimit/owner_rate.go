@@ -5,8 +5,6 @@ package connlimit
 // because peers and other owners wait in the same queue.
 
 import (
-	"maps"
-	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -21,37 +19,6 @@ const (
 	maxOwnerDelay = 500 * time.Millisecond
 )
 
-// ownerRates is safe for concurrent use. Its zero value is valid.
-type ownerRates struct {
-	mutex sync.Mutex
-	// buckets is by owner. A full one is equivalent to no entry.
-	buckets map[any]*rate.Limiter
-	sweptAt time.Time
-}
-
-// chargeHandshake returns the delay that keeps owner to one handshake in each interval, or maxOwnerDelay if that is less.
-func (r *ownerRates) chargeHandshake(owner any, interval time.Duration) time.Duration {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	now := time.Now()
-	if r.buckets == nil {
-		r.buckets = map[any]*rate.Limiter{}
-	}
-	if now.Sub(r.sweptAt) > ownerBurst {
-		maps.DeleteFunc(r.buckets, func(_ any, bucket *rate.Limiter) bool { return bucket.TokensAt(now) >= float64(bucket.Burst()) })
-		r.sweptAt = now
-	}
-	if r.buckets[owner] == nil {
-		r.buckets[owner] = newTokenBucket(interval, ownerBurst)
-	}
-	reservation := r.buckets[owner].ReserveN(now, 1)
-	delay := reservation.DelayFrom(now)
-	if delay > maxOwnerDelay {
-		reservation.CancelAt(now)
-	}
-	return min(delay, maxOwnerDelay)
-}
-
 // attributeHandshake moves an admitted handshake from the anonymous rate to that of owner, and returns the delay of its first request.
 // A nil owner, which on a secured node is a peer, has no limit.
 func (l *Limiter) attributeHandshake(owner any) (delay time.Duration) {
@@ -59,5 +26,6 @@ func (l *Limiter) attributeHandshake(owner any) (delay time.Duration) {
 	if owner == nil {
 		return 0
 	}
-	return l.ownerRates.chargeHandshake(owner, l.handshakes.interval/ownerRateFactor)
+	interval := l.handshakes.interval / ownerRateFactor
+	return min(l.ownerRates.TakeToken(owner, rate.Every(interval), max(int(ownerBurst/interval), 1), time.Now(), maxOwnerDelay), maxOwnerDelay)
 }
