@@ -10,7 +10,7 @@ import (
 	"github.com/driftproof/driftproof/internal/rpc/batchwire"
 )
 
-// A write of a value above LargeValueBytes waits for a node's memory before it is sent.
+// LargeValueBytes is the size above which a write waits for a node's memory before it is sent.
 const LargeValueBytes = batchwire.MaxBatchBytes
 
 // LargeBatch lets one node decide for all writes of a batch. Nodes that each admitted their own part would complete almost no batch under overload.
