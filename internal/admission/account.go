@@ -53,6 +53,9 @@ func (a *Account) GetHeldBytes() int64 {
 // GetMaxCallBytes returns the size of the largest HTTP or gRPC request that the node has memory for.
 func (a *Account) GetMaxCallBytes() int64 { return min(2*a.Calls.capacity, wire.MaxMessageBytes) }
 
+// GetParallelBytes returns the bytes in execution that the largest charge covers. A longer batch executes that much at a time.
+func (a *Account) GetParallelBytes() int64 { return a.Calls.getMaxCharge() / requestWeight }
+
 // Owner is the unit of fairness. The zero value is the cluster itself, or a caller whose tenant is not known yet.
 type Owner struct {
 	TenantID uint64

@@ -22,8 +22,6 @@ const (
 	batchConcurrency = 256
 	// minBatchConcurrency needs no reservation.
 	minBatchConcurrency = 4
-	// maxParallelWriteBytes bounds a batch's values in progress on a node, which copies each several times.
-	maxParallelWriteBytes = 16 << 20
 )
 
 func (db *DB) runParallel(ctx context.Context, count int, function func(index int)) {
@@ -39,7 +37,8 @@ func (db *DB) runParallelWrites(ctx context.Context, count, valueBytes int, func
 		return
 	}
 	var releases []func()
-	concurrency, maxConcurrency := minBatchConcurrency, min(batchConcurrency, count*maxParallelWriteBytes/max(valueBytes, 1))
+	maxConcurrency := min(batchConcurrency, max(count*reservation.GetParallelBytes()/max(valueBytes, 1), 1))
+	concurrency := min(minBatchConcurrency, maxConcurrency)
 	task.RunParallelGrowing(db.runtime, count, func(remainingCount int) int {
 		if missingCount := min(remainingCount, maxConcurrency) - concurrency; missingCount > 0 {
 			grantedCount, release := reservation.AcquireWorkers(missingCount)

@@ -15,6 +15,8 @@ type Reservation interface {
 	Reserve(byteCount int64) error
 	// AcquireWorkers grants the call up to maxCount more goroutines until release.
 	AcquireWorkers(maxCount int) (grantedCount int, release func())
+	// GetParallelBytes returns how many bytes of values the call may have in execution, where the node copies each several times.
+	GetParallelBytes() int
 }
 
 type reservationKey struct{}

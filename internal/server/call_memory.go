@@ -87,6 +87,8 @@ func (m *callMemory) AcquireWorkers(maxCount int) (grantedCount int, release fun
 	return grantedCount, workers.Release
 }
 
+func (m *callMemory) GetParallelBytes() int { return int(m.account.GetParallelBytes()) }
+
 // receiveRequest waits up to timeout for the memory of a large request, and returns up to requestBytes of reader.
 func (m *callMemory) receiveRequest(ctx context.Context, reader io.Reader, requestBytes int64, timeout time.Duration) ([]byte, error) {
 	if maxBytes := m.account.GetMaxCallBytes(); requestBytes > maxBytes {
