@@ -28,6 +28,7 @@ list_cases() {
 	echo pass split.pml
 	echo pass release.pml MAX_LOSSES=4
 	echo pass multi_get.pml
+	echo pass watch.pml
 	if [[ $# == 1 ]]; then
 		echo pass lease.pml PROPERTY=CEILING MAX_TERM=3 REPLACED=0
 		echo pass lease.pml PROPERTY=CEILING MAX_TERM=3 REPLACED=2
@@ -67,6 +68,10 @@ list_cases() {
 	done
 	for mutant in NO_CHECK IGNORE_TOMBSTONES IGNORE_WATERMARK IGNORE_PENDING_WRITE CHECK_WITHOUT_AFTER ONE_SINCE_FOR_ALL; do
 		echo fail multi_get.pml MUTANT=$mutant
+	done
+	for mutant in NO_RAISED_HIGH_WATER ABOVE_CEILING IGNORE_PENDING_WRITE POLL_AFTER_TRANSFER POLL_DURING_SPLIT STAMP_NOT_ACQUIRED \
+		IGNORE_LAST_STAMP IGNORE_END_STAMP ID_FROM_TERM SPLIT_DROPS_LINEAGES; do
+		echo fail watch.pml MUTANT=$mutant
 	done
 }
 
