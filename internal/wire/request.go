@@ -22,14 +22,14 @@ const (
 // IsSheddable reports whether an overloaded node may refuse the request. The catalog's and
 // administrative requests are exempt, because cleanup and rebalancing must continue under overload.
 func (r *Request) IsSheddable() bool {
-	return r.TenantId != uint64(keyspace.CatalogTenant) && (r.Operation <= Operation_OPERATION_READ_TIMESTAMP || r.IsWrite())
+	return r.TenantId != uint64(keyspace.CatalogTenant) && (r.Operation <= Operation_OPERATION_READ_TIMESTAMP || r.IsWrite() || r.Operation == Operation_OPERATION_POLL)
 }
 
 // IsRateLimited reports whether the request counts toward its tenant's rate limit. A timestamp read
 // only names the first tenant of its span, and may be part of a snapshot of the whole cluster,
-// unless it checks the keys of a multi-get.
+// unless it checks the keys of a multi-get. The same holds for a poll that spans tenants.
 func (r *Request) IsRateLimited() bool {
-	return r.IsSheddable() && (r.Operation != Operation_OPERATION_READ_TIMESTAMP || len(r.CheckedKeys) > 0)
+	return r.IsSheddable() && (r.Operation != Operation_OPERATION_READ_TIMESTAMP || len(r.CheckedKeys) > 0) && !r.Poll.GetSpansTenants()
 }
 
 // IsWrite reports whether the request is a put, a delete or an atomic batch.

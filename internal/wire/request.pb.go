@@ -75,6 +75,9 @@ const (
 	// Checks every step's condition, then writes all steps at one timestamp. key is the prefix of the key group that holds them all.
 	// steps, after, request_id, first_attempt, is_first_attempt -> timestamp; or CODE_CONDITION_FAILED with timestamp, failed_step, version_timestamp.
 	Operation_OPERATION_ATOMIC_BATCH Operation = 24
+	// Lists the versions of [key, end_key) within this shard that are above since, up to at or else the present (W1).
+	// poll, evidence, since, at, keys_only -> timestamp, items, evidence, poll, route.
+	Operation_OPERATION_POLL Operation = 25
 	// To any node of a secured cluster. value: TokenRequest -> value: TokenResponse.
 	Operation_OPERATION_TOKEN Operation = 32
 	// key, end_key -> items, resume_key: the catalog as the node's own replica has applied it. It needs no leader, and may be stale.
@@ -115,6 +118,7 @@ var (
 		15: "OPERATION_SPLIT",
 		16: "OPERATION_MERGE",
 		24: "OPERATION_ATOMIC_BATCH",
+		25: "OPERATION_POLL",
 		32: "OPERATION_TOKEN",
 		33: "OPERATION_SCAN_APPLIED_CATALOG",
 		48: "OPERATION_TOKEN_SYNC",
@@ -143,6 +147,7 @@ var (
 		"OPERATION_SPLIT":                15,
 		"OPERATION_MERGE":                16,
 		"OPERATION_ATOMIC_BATCH":         24,
+		"OPERATION_POLL":                 25,
 		"OPERATION_TOKEN":                32,
 		"OPERATION_SCAN_APPLIED_CATALOG": 33,
 		"OPERATION_TOKEN_SYNC":           48,
@@ -264,7 +269,7 @@ const (
 	Code_CODE_STALE_ATTEMPT Code = 19
 	// The request would exceed a limit on the number of stored objects. A retry fails until some are removed.
 	Code_CODE_LIMIT_EXCEEDED Code = 20
-	// A cursor does not continue the cluster's history. No node sends it to another.
+	// A cursor does not continue the cluster's history.
 	Code_CODE_HISTORY_CHANGED Code = 30
 )
 
@@ -426,9 +431,12 @@ type Request struct {
 	ReaderId uint64 `protobuf:"fixed64,131,opt,name=reader_id,json=readerId,proto3" json:"reader_id,omitempty"`
 	HoldMs   uint32 `protobuf:"varint,132,opt,name=hold_ms,json=holdMs,proto3" json:"hold_ms,omitempty"`
 	// OPERATION_DIRECTORY lists only the nodes that its routes name. An earlier build lists all.
-	OmitOtherNodes bool `protobuf:"varint,171,opt,name=omit_other_nodes,json=omitOtherNodes,proto3" json:"omit_other_nodes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	OmitOtherNodes bool  `protobuf:"varint,171,opt,name=omit_other_nodes,json=omitOtherNodes,proto3" json:"omit_other_nodes,omitempty"`
+	Poll           *Poll `protobuf:"bytes,400,opt,name=poll,proto3" json:"poll,omitempty"`
+	// A scan or poll that has this returns new evidence. It is refused unless the shard's history includes this one (W3).
+	Evidence      *Evidence `protobuf:"bytes,401,opt,name=evidence,proto3" json:"evidence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
@@ -776,6 +784,20 @@ func (x *Request) GetOmitOtherNodes() bool {
 	return false
 }
 
+func (x *Request) GetPoll() *Poll {
+	if x != nil {
+		return x.Poll
+	}
+	return nil
+}
+
+func (x *Request) GetEvidence() *Evidence {
+	if x != nil {
+		return x.Evidence
+	}
+	return nil
+}
+
 // TransactionStep is a condition and a write on one key. Keys are distinct within a transaction.
 type TransactionStep struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -854,6 +876,216 @@ func (x *TransactionStep) GetExpectedTimestamp() uint64 {
 	return 0
 }
 
+// Poll holds the options of OPERATION_POLL.
+type Poll struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How long a poll without at may wait for a version.
+	WaitMs uint32 `protobuf:"varint,1,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	// If not 0, the items take at most this much, and only those in memory are listed. Otherwise they are a page of about 1 MiB.
+	MaxBytes uint32 `protobuf:"varint,2,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	// Lists the values at since in place of the later versions.
+	IsInitialScan bool `protobuf:"varint,3,opt,name=is_initial_scan,json=isInitialScan,proto3" json:"is_initial_scan,omitempty"`
+	// end_key includes a tenant's prefix, and empty is the end of the key space.
+	SpansTenants  bool `protobuf:"varint,4,opt,name=spans_tenants,json=spansTenants,proto3" json:"spans_tenants,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Poll) Reset() {
+	*x = Poll{}
+	mi := &file_internal_wire_request_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Poll) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Poll) ProtoMessage() {}
+
+func (x *Poll) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_request_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Poll.ProtoReflect.Descriptor instead.
+func (*Poll) Descriptor() ([]byte, []int) {
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Poll) GetWaitMs() uint32 {
+	if x != nil {
+		return x.WaitMs
+	}
+	return 0
+}
+
+func (x *Poll) GetMaxBytes() uint32 {
+	if x != nil {
+		return x.MaxBytes
+	}
+	return 0
+}
+
+func (x *Poll) GetIsInitialScan() bool {
+	if x != nil {
+		return x.IsInitialScan
+	}
+	return false
+}
+
+func (x *Poll) GetSpansTenants() bool {
+	if x != nil {
+		return x.SpansTenants
+	}
+	return false
+}
+
+// PollResult says which keys a response to OPERATION_POLL covers.
+type PollResult struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first key, with its tenant's prefix, that is not complete up to the response's timestamp. Empty if there is none.
+	ResumeKey []byte `protobuf:"bytes,1,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"`
+	// If not 0, resume_key itself is complete up to this timestamp.
+	ResumeAfter uint64 `protobuf:"fixed64,2,opt,name=resume_after,json=resumeAfter,proto3" json:"resume_after,omitempty"`
+	// The shard has further versions, which may need a poll without max_bytes.
+	HasMore bool `protobuf:"varint,3,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
+	// If not 0, the timestamp of the tenant's fence, which is at or below the response's.
+	FencedAt      uint64 `protobuf:"fixed64,4,opt,name=fenced_at,json=fencedAt,proto3" json:"fenced_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PollResult) Reset() {
+	*x = PollResult{}
+	mi := &file_internal_wire_request_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PollResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PollResult) ProtoMessage() {}
+
+func (x *PollResult) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_request_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PollResult.ProtoReflect.Descriptor instead.
+func (*PollResult) Descriptor() ([]byte, []int) {
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *PollResult) GetResumeKey() []byte {
+	if x != nil {
+		return x.ResumeKey
+	}
+	return nil
+}
+
+func (x *PollResult) GetResumeAfter() uint64 {
+	if x != nil {
+		return x.ResumeAfter
+	}
+	return 0
+}
+
+func (x *PollResult) GetHasMore() bool {
+	if x != nil {
+		return x.HasMore
+	}
+	return false
+}
+
+func (x *PollResult) GetFencedAt() uint64 {
+	if x != nil {
+		return x.FencedAt
+	}
+	return 0
+}
+
+// Evidence identifies the history of a shard that a read has seen.
+type Evidence struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 in a request that has no evidence yet.
+	LineageId uint64 `protobuf:"fixed64,1,opt,name=lineage_id,json=lineageId,proto3" json:"lineage_id,omitempty"`
+	// The shard's applied timestamp at the read.
+	AppliedTimestamp uint64 `protobuf:"fixed64,2,opt,name=applied_timestamp,json=appliedTimestamp,proto3" json:"applied_timestamp,omitempty"`
+	// The timestamp read at.
+	Timestamp     uint64 `protobuf:"fixed64,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Evidence) Reset() {
+	*x = Evidence{}
+	mi := &file_internal_wire_request_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Evidence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Evidence) ProtoMessage() {}
+
+func (x *Evidence) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_request_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
+func (*Evidence) Descriptor() ([]byte, []int) {
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Evidence) GetLineageId() uint64 {
+	if x != nil {
+		return x.LineageId
+	}
+	return 0
+}
+
+func (x *Evidence) GetAppliedTimestamp() uint64 {
+	if x != nil {
+		return x.AppliedTimestamp
+	}
+	return 0
+}
+
+func (x *Evidence) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
 // CheckedKey asks whether key has a version above since, tombstones included.
 type CheckedKey struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -865,7 +1097,7 @@ type CheckedKey struct {
 
 func (x *CheckedKey) Reset() {
 	*x = CheckedKey{}
-	mi := &file_internal_wire_request_proto_msgTypes[2]
+	mi := &file_internal_wire_request_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -877,7 +1109,7 @@ func (x *CheckedKey) String() string {
 func (*CheckedKey) ProtoMessage() {}
 
 func (x *CheckedKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[2]
+	mi := &file_internal_wire_request_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -890,7 +1122,7 @@ func (x *CheckedKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckedKey.ProtoReflect.Descriptor instead.
 func (*CheckedKey) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CheckedKey) GetKey() []byte {
@@ -908,18 +1140,20 @@ func (x *CheckedKey) GetSince() uint64 {
 }
 
 type Item struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Value         []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
-	Timestamp     uint64                 `protobuf:"fixed64,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	Deleted       bool                   `protobuf:"varint,4,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Key       []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Value     []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	Timestamp uint64                 `protobuf:"fixed64,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Deleted   bool                   `protobuf:"varint,4,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	// Set only by a poll.
+	TenantId      uint64 `protobuf:"varint,15,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_internal_wire_request_proto_msgTypes[3]
+	mi := &file_internal_wire_request_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -931,7 +1165,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[3]
+	mi := &file_internal_wire_request_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -944,7 +1178,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Item) GetKey() []byte {
@@ -975,6 +1209,13 @@ func (x *Item) GetDeleted() bool {
 	return false
 }
 
+func (x *Item) GetTenantId() uint64 {
+	if x != nil {
+		return x.TenantId
+	}
+	return 0
+}
+
 // Route is a hint for reaching a shard.
 type Route struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -989,7 +1230,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_internal_wire_request_proto_msgTypes[4]
+	mi := &file_internal_wire_request_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1001,7 +1242,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[4]
+	mi := &file_internal_wire_request_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1014,7 +1255,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Route) GetShard() *Descriptor {
@@ -1069,14 +1310,16 @@ type Response struct {
 	HasCheckedKeys   bool     `protobuf:"varint,130,opt,name=has_checked_keys,json=hasCheckedKeys,proto3" json:"has_checked_keys,omitempty"`
 	UnchangedIndexes []uint32 `protobuf:"varint,131,rep,packed,name=unchanged_indexes,json=unchangedIndexes,proto3" json:"unchanged_indexes,omitempty"`
 	// A history omits no version above this timestamp. A node of cluster version 3 leaves it unset.
-	CompleteSince *uint64 `protobuf:"fixed64,72,opt,name=complete_since,json=completeSince,proto3,oneof" json:"complete_since,omitempty"`
+	CompleteSince *uint64     `protobuf:"fixed64,72,opt,name=complete_since,json=completeSince,proto3,oneof" json:"complete_since,omitempty"`
+	Poll          *PollResult `protobuf:"bytes,400,opt,name=poll,proto3" json:"poll,omitempty"`
+	Evidence      *Evidence   `protobuf:"bytes,401,opt,name=evidence,proto3" json:"evidence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_internal_wire_request_proto_msgTypes[5]
+	mi := &file_internal_wire_request_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1088,7 +1331,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[5]
+	mi := &file_internal_wire_request_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1101,7 +1344,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Response) GetId() uint64 {
@@ -1258,6 +1501,20 @@ func (x *Response) GetCompleteSince() uint64 {
 	return 0
 }
 
+func (x *Response) GetPoll() *PollResult {
+	if x != nil {
+		return x.Poll
+	}
+	return nil
+}
+
+func (x *Response) GetEvidence() *Evidence {
+	if x != nil {
+		return x.Evidence
+	}
+	return nil
+}
+
 // Each frame of a stream from the Go client, or from a node's router, is a RequestBatch.
 type RequestBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1268,7 +1525,7 @@ type RequestBatch struct {
 
 func (x *RequestBatch) Reset() {
 	*x = RequestBatch{}
-	mi := &file_internal_wire_request_proto_msgTypes[6]
+	mi := &file_internal_wire_request_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1280,7 +1537,7 @@ func (x *RequestBatch) String() string {
 func (*RequestBatch) ProtoMessage() {}
 
 func (x *RequestBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[6]
+	mi := &file_internal_wire_request_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1293,7 +1550,7 @@ func (x *RequestBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestBatch.ProtoReflect.Descriptor instead.
 func (*RequestBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RequestBatch) GetRequests() []*Request {
@@ -1315,7 +1572,7 @@ type ResponseBatch struct {
 
 func (x *ResponseBatch) Reset() {
 	*x = ResponseBatch{}
-	mi := &file_internal_wire_request_proto_msgTypes[7]
+	mi := &file_internal_wire_request_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1327,7 +1584,7 @@ func (x *ResponseBatch) String() string {
 func (*ResponseBatch) ProtoMessage() {}
 
 func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[7]
+	mi := &file_internal_wire_request_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1340,7 +1597,7 @@ func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResponseBatch.ProtoReflect.Descriptor instead.
 func (*ResponseBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ResponseBatch) GetResponses() []*Response {
@@ -1369,7 +1626,7 @@ type ResponseChunk struct {
 
 func (x *ResponseChunk) Reset() {
 	*x = ResponseChunk{}
-	mi := &file_internal_wire_request_proto_msgTypes[8]
+	mi := &file_internal_wire_request_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1381,7 +1638,7 @@ func (x *ResponseChunk) String() string {
 func (*ResponseChunk) ProtoMessage() {}
 
 func (x *ResponseChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[8]
+	mi := &file_internal_wire_request_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1394,7 +1651,7 @@ func (x *ResponseChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResponseChunk.ProtoReflect.Descriptor instead.
 func (*ResponseChunk) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ResponseChunk) GetId() uint64 {
@@ -1438,7 +1695,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_internal_wire_request_proto_msgTypes[9]
+	mi := &file_internal_wire_request_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1450,7 +1707,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[9]
+	mi := &file_internal_wire_request_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1463,7 +1720,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Node) GetId() uint64 {
@@ -1529,7 +1786,7 @@ type Directory struct {
 
 func (x *Directory) Reset() {
 	*x = Directory{}
-	mi := &file_internal_wire_request_proto_msgTypes[10]
+	mi := &file_internal_wire_request_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1541,7 +1798,7 @@ func (x *Directory) String() string {
 func (*Directory) ProtoMessage() {}
 
 func (x *Directory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[10]
+	mi := &file_internal_wire_request_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1554,7 +1811,7 @@ func (x *Directory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directory.ProtoReflect.Descriptor instead.
 func (*Directory) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Directory) GetClusterId() string {
@@ -1589,7 +1846,7 @@ var File_internal_wire_request_proto protoreflect.FileDescriptor
 
 const file_internal_wire_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/request.proto\x12\x16driftproof.internal.v1\x1a\x19internal/wire/shard.proto\x1a\x1binternal/wire/version.proto\"\xe6\f\n" +
+	"\x1binternal/wire/request.proto\x12\x16driftproof.internal.v1\x1a\x19internal/wire/shard.proto\x1a\x1binternal/wire/version.proto\"\xd8\r\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12?\n" +
 	"\toperation\x18\x02 \x01(\x0e2!.driftproof.internal.v1.OperationR\toperation\x12\x19\n" +
@@ -1644,26 +1901,46 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\fchecked_keys\x18\x82\x01 \x03(\v2\".driftproof.internal.v1.CheckedKeyR\vcheckedKeys\x12\x1c\n" +
 	"\treader_id\x18\x83\x01 \x01(\x06R\breaderId\x12\x18\n" +
 	"\ahold_ms\x18\x84\x01 \x01(\rR\x06holdMs\x12)\n" +
-	"\x10omit_other_nodes\x18\xab\x01 \x01(\bR\x0eomitOtherNodesJ\x04\b\x1b\x10\x1cJ\x04\b!\x10\"\"\xea\x01\n" +
+	"\x10omit_other_nodes\x18\xab\x01 \x01(\bR\x0eomitOtherNodes\x121\n" +
+	"\x04poll\x18\x90\x03 \x01(\v2\x1c.driftproof.internal.v1.PollR\x04poll\x12=\n" +
+	"\bevidence\x18\x91\x03 \x01(\v2 .driftproof.internal.v1.EvidenceR\bevidenceJ\x04\b\x1b\x10\x1cJ\x04\b!\x10\"\"\xea\x01\n" +
 	"\x0fTransactionStep\x12?\n" +
 	"\toperation\x18\x01 \x01(\x0e2!.driftproof.internal.v1.OperationR\toperation\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12?\n" +
 	"\tcondition\x18\x04 \x01(\x0e2!.driftproof.internal.v1.ConditionR\tcondition\x12-\n" +
-	"\x12expected_timestamp\x18\x05 \x01(\x06R\x11expectedTimestamp\"4\n" +
+	"\x12expected_timestamp\x18\x05 \x01(\x06R\x11expectedTimestamp\"\x89\x01\n" +
+	"\x04Poll\x12\x17\n" +
+	"\await_ms\x18\x01 \x01(\rR\x06waitMs\x12\x1b\n" +
+	"\tmax_bytes\x18\x02 \x01(\rR\bmaxBytes\x12&\n" +
+	"\x0fis_initial_scan\x18\x03 \x01(\bR\risInitialScan\x12#\n" +
+	"\rspans_tenants\x18\x04 \x01(\bR\fspansTenants\"\x86\x01\n" +
+	"\n" +
+	"PollResult\x12\x1d\n" +
+	"\n" +
+	"resume_key\x18\x01 \x01(\fR\tresumeKey\x12!\n" +
+	"\fresume_after\x18\x02 \x01(\x06R\vresumeAfter\x12\x19\n" +
+	"\bhas_more\x18\x03 \x01(\bR\ahasMore\x12\x1b\n" +
+	"\tfenced_at\x18\x04 \x01(\x06R\bfencedAt\"t\n" +
+	"\bEvidence\x12\x1d\n" +
+	"\n" +
+	"lineage_id\x18\x01 \x01(\x06R\tlineageId\x12+\n" +
+	"\x11applied_timestamp\x18\x02 \x01(\x06R\x10appliedTimestamp\x12\x1c\n" +
+	"\ttimestamp\x18\x03 \x01(\x06R\ttimestamp\"4\n" +
 	"\n" +
 	"CheckedKey\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05since\x18\x02 \x01(\x06R\x05since\"f\n" +
+	"\x05since\x18\x02 \x01(\x06R\x05since\"\x83\x01\n" +
 	"\x04Item\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1c\n" +
 	"\ttimestamp\x18\x03 \x01(\x06R\ttimestamp\x12\x18\n" +
-	"\adeleted\x18\x04 \x01(\bR\adeleted\"{\n" +
+	"\adeleted\x18\x04 \x01(\bR\adeleted\x12\x1b\n" +
+	"\ttenant_id\x18\x0f \x01(\x04R\btenantId\"{\n" +
 	"\x05Route\x128\n" +
 	"\x05shard\x18\x01 \x01(\v2\".driftproof.internal.v1.DescriptorR\x05shard\x12$\n" +
 	"\x0eleader_node_id\x18\x02 \x01(\x04R\fleaderNodeId\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\xab\x06\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\xa3\a\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x120\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x1c.driftproof.internal.v1.CodeR\x04code\x12\x18\n" +
@@ -1691,7 +1968,9 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"failedStep\x12)\n" +
 	"\x10has_checked_keys\x18\x82\x01 \x01(\bR\x0ehasCheckedKeys\x12,\n" +
 	"\x11unchanged_indexes\x18\x83\x01 \x03(\rR\x10unchangedIndexes\x12*\n" +
-	"\x0ecomplete_since\x18H \x01(\x06H\x00R\rcompleteSince\x88\x01\x01B\x11\n" +
+	"\x0ecomplete_since\x18H \x01(\x06H\x00R\rcompleteSince\x88\x01\x01\x127\n" +
+	"\x04poll\x18\x90\x03 \x01(\v2\".driftproof.internal.v1.PollResultR\x04poll\x12=\n" +
+	"\bevidence\x18\x91\x03 \x01(\v2 .driftproof.internal.v1.EvidenceR\bevidenceB\x11\n" +
 	"\x0f_complete_since\"K\n" +
 	"\fRequestBatch\x12;\n" +
 	"\brequests\x18\x01 \x03(\v2\x1f.driftproof.internal.v1.RequestR\brequests\"\x8c\x01\n" +
@@ -1718,7 +1997,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x125\n" +
 	"\x06routes\x18\x02 \x03(\v2\x1d.driftproof.internal.v1.RouteR\x06routes\x122\n" +
 	"\x05nodes\x18\x03 \x03(\v2\x1c.driftproof.internal.v1.NodeR\x05nodes\x12(\n" +
-	"\x10removed_node_ids\x18\x04 \x03(\x04R\x0eremovedNodeIds*\x96\x05\n" +
+	"\x10removed_node_ids\x18\x04 \x03(\x04R\x0eremovedNodeIds*\xaa\x05\n" +
 	"\tOperation\x12\x19\n" +
 	"\x15OPERATION_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rOPERATION_PUT\x10\x01\x12\x14\n" +
@@ -1738,7 +2017,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x0eOPERATION_PING\x10\x0e\x12\x13\n" +
 	"\x0fOPERATION_SPLIT\x10\x0f\x12\x13\n" +
 	"\x0fOPERATION_MERGE\x10\x10\x12\x1a\n" +
-	"\x16OPERATION_ATOMIC_BATCH\x10\x18\x12\x13\n" +
+	"\x16OPERATION_ATOMIC_BATCH\x10\x18\x12\x12\n" +
+	"\x0eOPERATION_POLL\x10\x19\x12\x13\n" +
 	"\x0fOPERATION_TOKEN\x10 \x12\"\n" +
 	"\x1eOPERATION_SCAN_APPLIED_CATALOG\x10!\x12\x18\n" +
 	"\x14OPERATION_TOKEN_SYNC\x100\x12\x1a\n" +
@@ -1789,47 +2069,54 @@ func file_internal_wire_request_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_request_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_wire_request_proto_goTypes = []any{
 	(Operation)(0),          // 0: driftproof.internal.v1.Operation
 	(Condition)(0),          // 1: driftproof.internal.v1.Condition
 	(Code)(0),               // 2: driftproof.internal.v1.Code
 	(*Request)(nil),         // 3: driftproof.internal.v1.Request
 	(*TransactionStep)(nil), // 4: driftproof.internal.v1.TransactionStep
-	(*CheckedKey)(nil),      // 5: driftproof.internal.v1.CheckedKey
-	(*Item)(nil),            // 6: driftproof.internal.v1.Item
-	(*Route)(nil),           // 7: driftproof.internal.v1.Route
-	(*Response)(nil),        // 8: driftproof.internal.v1.Response
-	(*RequestBatch)(nil),    // 9: driftproof.internal.v1.RequestBatch
-	(*ResponseBatch)(nil),   // 10: driftproof.internal.v1.ResponseBatch
-	(*ResponseChunk)(nil),   // 11: driftproof.internal.v1.ResponseChunk
-	(*Node)(nil),            // 12: driftproof.internal.v1.Node
-	(*Directory)(nil),       // 13: driftproof.internal.v1.Directory
-	(*Descriptor)(nil),      // 14: driftproof.internal.v1.Descriptor
-	(*Build)(nil),           // 15: driftproof.internal.v1.Build
+	(*Poll)(nil),            // 5: driftproof.internal.v1.Poll
+	(*PollResult)(nil),      // 6: driftproof.internal.v1.PollResult
+	(*Evidence)(nil),        // 7: driftproof.internal.v1.Evidence
+	(*CheckedKey)(nil),      // 8: driftproof.internal.v1.CheckedKey
+	(*Item)(nil),            // 9: driftproof.internal.v1.Item
+	(*Route)(nil),           // 10: driftproof.internal.v1.Route
+	(*Response)(nil),        // 11: driftproof.internal.v1.Response
+	(*RequestBatch)(nil),    // 12: driftproof.internal.v1.RequestBatch
+	(*ResponseBatch)(nil),   // 13: driftproof.internal.v1.ResponseBatch
+	(*ResponseChunk)(nil),   // 14: driftproof.internal.v1.ResponseChunk
+	(*Node)(nil),            // 15: driftproof.internal.v1.Node
+	(*Directory)(nil),       // 16: driftproof.internal.v1.Directory
+	(*Descriptor)(nil),      // 17: driftproof.internal.v1.Descriptor
+	(*Build)(nil),           // 18: driftproof.internal.v1.Build
 }
 var file_internal_wire_request_proto_depIdxs = []int32{
 	0,  // 0: driftproof.internal.v1.Request.operation:type_name -> driftproof.internal.v1.Operation
 	1,  // 1: driftproof.internal.v1.Request.condition:type_name -> driftproof.internal.v1.Condition
 	4,  // 2: driftproof.internal.v1.Request.steps:type_name -> driftproof.internal.v1.TransactionStep
-	5,  // 3: driftproof.internal.v1.Request.checked_keys:type_name -> driftproof.internal.v1.CheckedKey
-	0,  // 4: driftproof.internal.v1.TransactionStep.operation:type_name -> driftproof.internal.v1.Operation
-	1,  // 5: driftproof.internal.v1.TransactionStep.condition:type_name -> driftproof.internal.v1.Condition
-	14, // 6: driftproof.internal.v1.Route.shard:type_name -> driftproof.internal.v1.Descriptor
-	2,  // 7: driftproof.internal.v1.Response.code:type_name -> driftproof.internal.v1.Code
-	6,  // 8: driftproof.internal.v1.Response.items:type_name -> driftproof.internal.v1.Item
-	7,  // 9: driftproof.internal.v1.Response.route:type_name -> driftproof.internal.v1.Route
-	3,  // 10: driftproof.internal.v1.RequestBatch.requests:type_name -> driftproof.internal.v1.Request
-	8,  // 11: driftproof.internal.v1.ResponseBatch.responses:type_name -> driftproof.internal.v1.Response
-	11, // 12: driftproof.internal.v1.ResponseBatch.chunk:type_name -> driftproof.internal.v1.ResponseChunk
-	15, // 13: driftproof.internal.v1.Node.build:type_name -> driftproof.internal.v1.Build
-	7,  // 14: driftproof.internal.v1.Directory.routes:type_name -> driftproof.internal.v1.Route
-	12, // 15: driftproof.internal.v1.Directory.nodes:type_name -> driftproof.internal.v1.Node
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	8,  // 3: driftproof.internal.v1.Request.checked_keys:type_name -> driftproof.internal.v1.CheckedKey
+	5,  // 4: driftproof.internal.v1.Request.poll:type_name -> driftproof.internal.v1.Poll
+	7,  // 5: driftproof.internal.v1.Request.evidence:type_name -> driftproof.internal.v1.Evidence
+	0,  // 6: driftproof.internal.v1.TransactionStep.operation:type_name -> driftproof.internal.v1.Operation
+	1,  // 7: driftproof.internal.v1.TransactionStep.condition:type_name -> driftproof.internal.v1.Condition
+	17, // 8: driftproof.internal.v1.Route.shard:type_name -> driftproof.internal.v1.Descriptor
+	2,  // 9: driftproof.internal.v1.Response.code:type_name -> driftproof.internal.v1.Code
+	9,  // 10: driftproof.internal.v1.Response.items:type_name -> driftproof.internal.v1.Item
+	10, // 11: driftproof.internal.v1.Response.route:type_name -> driftproof.internal.v1.Route
+	6,  // 12: driftproof.internal.v1.Response.poll:type_name -> driftproof.internal.v1.PollResult
+	7,  // 13: driftproof.internal.v1.Response.evidence:type_name -> driftproof.internal.v1.Evidence
+	3,  // 14: driftproof.internal.v1.RequestBatch.requests:type_name -> driftproof.internal.v1.Request
+	11, // 15: driftproof.internal.v1.ResponseBatch.responses:type_name -> driftproof.internal.v1.Response
+	14, // 16: driftproof.internal.v1.ResponseBatch.chunk:type_name -> driftproof.internal.v1.ResponseChunk
+	18, // 17: driftproof.internal.v1.Node.build:type_name -> driftproof.internal.v1.Build
+	10, // 18: driftproof.internal.v1.Directory.routes:type_name -> driftproof.internal.v1.Route
+	15, // 19: driftproof.internal.v1.Directory.nodes:type_name -> driftproof.internal.v1.Node
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_request_proto_init() }
@@ -1839,14 +2126,14 @@ func file_internal_wire_request_proto_init() {
 	}
 	file_internal_wire_shard_proto_init()
 	file_internal_wire_version_proto_init()
-	file_internal_wire_request_proto_msgTypes[5].OneofWrappers = []any{}
+	file_internal_wire_request_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_request_proto_rawDesc), len(file_internal_wire_request_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   11,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

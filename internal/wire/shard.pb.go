@@ -593,6 +593,122 @@ func (x *HoldChange) GetReleased() []*Hold {
 	return nil
 }
 
+// Lineages is immutable once shared. A lineage is the entries of one leader between a floor, a split or a merge and the next (W3).
+type Lineages struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 before cluster version 4, and in the right half of a split until its first floor.
+	OpenId uint64 `protobuf:"fixed64,1,opt,name=open_id,json=openId,proto3" json:"open_id,omitempty"`
+	// Those that the watermark may not have passed, of this shard and of the shards that it descends from.
+	Ended         []*EndedLineage `protobuf:"bytes,2,rep,name=ended,proto3" json:"ended,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lineages) Reset() {
+	*x = Lineages{}
+	mi := &file_internal_wire_shard_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lineages) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lineages) ProtoMessage() {}
+
+func (x *Lineages) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_shard_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lineages.ProtoReflect.Descriptor instead.
+func (*Lineages) Descriptor() ([]byte, []int) {
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Lineages) GetOpenId() uint64 {
+	if x != nil {
+		return x.OpenId
+	}
+	return 0
+}
+
+func (x *Lineages) GetEnded() []*EndedLineage {
+	if x != nil {
+		return x.Ended
+	}
+	return nil
+}
+
+type EndedLineage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The applied timestamps before and after the entry that ended it.
+	LastTimestamp uint64 `protobuf:"fixed64,2,opt,name=last_timestamp,json=lastTimestamp,proto3" json:"last_timestamp,omitempty"`
+	EndTimestamp  uint64 `protobuf:"fixed64,3,opt,name=end_timestamp,json=endTimestamp,proto3" json:"end_timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EndedLineage) Reset() {
+	*x = EndedLineage{}
+	mi := &file_internal_wire_shard_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EndedLineage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EndedLineage) ProtoMessage() {}
+
+func (x *EndedLineage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_shard_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EndedLineage.ProtoReflect.Descriptor instead.
+func (*EndedLineage) Descriptor() ([]byte, []int) {
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *EndedLineage) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *EndedLineage) GetLastTimestamp() uint64 {
+	if x != nil {
+		return x.LastTimestamp
+	}
+	return 0
+}
+
+func (x *EndedLineage) GetEndTimestamp() uint64 {
+	if x != nil {
+		return x.EndTimestamp
+	}
+	return 0
+}
+
 // EntryID identifies an entry of a shard's Raft log.
 type EntryID struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -604,7 +720,7 @@ type EntryID struct {
 
 func (x *EntryID) Reset() {
 	*x = EntryID{}
-	mi := &file_internal_wire_shard_proto_msgTypes[5]
+	mi := &file_internal_wire_shard_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -616,7 +732,7 @@ func (x *EntryID) String() string {
 func (*EntryID) ProtoMessage() {}
 
 func (x *EntryID) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_shard_proto_msgTypes[5]
+	mi := &file_internal_wire_shard_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -629,7 +745,7 @@ func (x *EntryID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryID.ProtoReflect.Descriptor instead.
 func (*EntryID) Descriptor() ([]byte, []int) {
-	return file_internal_wire_shard_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *EntryID) GetIndex() uint64 {
@@ -658,7 +774,7 @@ type Merge struct {
 
 func (x *Merge) Reset() {
 	*x = Merge{}
-	mi := &file_internal_wire_shard_proto_msgTypes[6]
+	mi := &file_internal_wire_shard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -670,7 +786,7 @@ func (x *Merge) String() string {
 func (*Merge) ProtoMessage() {}
 
 func (x *Merge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_shard_proto_msgTypes[6]
+	mi := &file_internal_wire_shard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -683,7 +799,7 @@ func (x *Merge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Merge.ProtoReflect.Descriptor instead.
 func (*Merge) Descriptor() ([]byte, []int) {
-	return file_internal_wire_shard_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Merge) GetPhase() MergePhase {
@@ -712,14 +828,15 @@ type SplitMerge struct {
 	Absorbed       *ShardState `protobuf:"bytes,4,opt,name=absorbed,proto3" json:"absorbed,omitempty"`
 	AbsorbedFences []*Fence    `protobuf:"bytes,5,rep,name=absorbed_fences,json=absorbedFences,proto3" json:"absorbed_fences,omitempty"`
 	// The right shard's holds. Since its freeze they are those of the merged shard.
-	AbsorbedHolds []*Hold `protobuf:"bytes,6,rep,name=absorbed_holds,json=absorbedHolds,proto3" json:"absorbed_holds,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AbsorbedHolds    []*Hold   `protobuf:"bytes,6,rep,name=absorbed_holds,json=absorbedHolds,proto3" json:"absorbed_holds,omitempty"`
+	AbsorbedLineages *Lineages `protobuf:"bytes,40,opt,name=absorbed_lineages,json=absorbedLineages,proto3" json:"absorbed_lineages,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SplitMerge) Reset() {
 	*x = SplitMerge{}
-	mi := &file_internal_wire_shard_proto_msgTypes[7]
+	mi := &file_internal_wire_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -731,7 +848,7 @@ func (x *SplitMerge) String() string {
 func (*SplitMerge) ProtoMessage() {}
 
 func (x *SplitMerge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_shard_proto_msgTypes[7]
+	mi := &file_internal_wire_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -744,7 +861,7 @@ func (x *SplitMerge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitMerge.ProtoReflect.Descriptor instead.
 func (*SplitMerge) Descriptor() ([]byte, []int) {
-	return file_internal_wire_shard_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SplitMerge) GetShard() *Descriptor {
@@ -789,6 +906,13 @@ func (x *SplitMerge) GetAbsorbedHolds() []*Hold {
 	return nil
 }
 
+func (x *SplitMerge) GetAbsorbedLineages() *Lineages {
+	if x != nil {
+		return x.AbsorbedLineages
+	}
+	return nil
+}
+
 // Fence permanently refuses writes to one tenant ID.
 type Fence struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -805,7 +929,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_internal_wire_shard_proto_msgTypes[8]
+	mi := &file_internal_wire_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -817,7 +941,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_shard_proto_msgTypes[8]
+	mi := &file_internal_wire_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -830,7 +954,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_internal_wire_shard_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Fence) GetTenantId() uint64 {
@@ -881,7 +1005,7 @@ type Mutation struct {
 
 func (x *Mutation) Reset() {
 	*x = Mutation{}
-	mi := &file_internal_wire_shard_proto_msgTypes[9]
+	mi := &file_internal_wire_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -893,7 +1017,7 @@ func (x *Mutation) String() string {
 func (*Mutation) ProtoMessage() {}
 
 func (x *Mutation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_shard_proto_msgTypes[9]
+	mi := &file_internal_wire_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -906,7 +1030,7 @@ func (x *Mutation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mutation.ProtoReflect.Descriptor instead.
 func (*Mutation) Descriptor() ([]byte, []int) {
-	return file_internal_wire_shard_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Mutation) GetKind() MutationKind {
@@ -995,14 +1119,16 @@ type Command struct {
 	// Logs of format version 1 may have it. It has no effect.
 	RestoredMembers [][]byte `protobuf:"bytes,11,rep,name=restored_members,json=restoredMembers,proto3" json:"restored_members,omitempty"`
 	// With the promotion of a learner: updates ShardState.member_runs.
-	MemberRuns    []*ObservedSync `protobuf:"bytes,12,rep,name=member_runs,json=memberRuns,proto3" json:"member_runs,omitempty"`
+	MemberRuns []*ObservedSync `protobuf:"bytes,12,rep,name=member_runs,json=memberRuns,proto3" json:"member_runs,omitempty"`
+	// If not 0, the entry starts this lineage.
+	LineageId     uint64 `protobuf:"fixed64,40,opt,name=lineage_id,json=lineageId,proto3" json:"lineage_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_wire_shard_proto_msgTypes[10]
+	mi := &file_internal_wire_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1014,7 +1140,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_shard_proto_msgTypes[10]
+	mi := &file_internal_wire_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1027,7 +1153,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_wire_shard_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Command) GetSequence() uint64 {
@@ -1114,6 +1240,13 @@ func (x *Command) GetMemberRuns() []*ObservedSync {
 	return nil
 }
 
+func (x *Command) GetLineageId() uint64 {
+	if x != nil {
+		return x.LineageId
+	}
+	return 0
+}
+
 var File_internal_wire_shard_proto protoreflect.FileDescriptor
 
 const file_internal_wire_shard_proto_rawDesc = "" +
@@ -1157,13 +1290,20 @@ const file_internal_wire_shard_proto_rawDesc = "" +
 	"HoldChange\x12,\n" +
 	"\x12safe_point_version\x18\x01 \x01(\x04R\x10safePointVersion\x122\n" +
 	"\x05added\x18\x02 \x03(\v2\x1c.driftproof.internal.v1.HoldR\x05added\x128\n" +
-	"\breleased\x18\x03 \x03(\v2\x1c.driftproof.internal.v1.HoldR\breleased\"3\n" +
+	"\breleased\x18\x03 \x03(\v2\x1c.driftproof.internal.v1.HoldR\breleased\"_\n" +
+	"\bLineages\x12\x17\n" +
+	"\aopen_id\x18\x01 \x01(\x06R\x06openId\x12:\n" +
+	"\x05ended\x18\x02 \x03(\v2$.driftproof.internal.v1.EndedLineageR\x05ended\"j\n" +
+	"\fEndedLineage\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12%\n" +
+	"\x0elast_timestamp\x18\x02 \x01(\x06R\rlastTimestamp\x12#\n" +
+	"\rend_timestamp\x18\x03 \x01(\x06R\fendTimestamp\"3\n" +
 	"\aEntryID\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\"\x7f\n" +
 	"\x05Merge\x128\n" +
 	"\x05phase\x18\x01 \x01(\x0e2\".driftproof.internal.v1.MergePhaseR\x05phase\x12<\n" +
-	"\apartner\x18\x02 \x01(\v2\".driftproof.internal.v1.DescriptorR\apartner\"\x86\x03\n" +
+	"\apartner\x18\x02 \x01(\v2\".driftproof.internal.v1.DescriptorR\apartner\"\xd5\x03\n" +
 	"\n" +
 	"SplitMerge\x128\n" +
 	"\x05shard\x18\x01 \x01(\v2\".driftproof.internal.v1.DescriptorR\x05shard\x123\n" +
@@ -1171,7 +1311,8 @@ const file_internal_wire_shard_proto_rawDesc = "" +
 	"\acreated\x18\x03 \x01(\v2\".driftproof.internal.v1.DescriptorR\acreated\x12>\n" +
 	"\babsorbed\x18\x04 \x01(\v2\".driftproof.internal.v1.ShardStateR\babsorbed\x12F\n" +
 	"\x0fabsorbed_fences\x18\x05 \x03(\v2\x1d.driftproof.internal.v1.FenceR\x0eabsorbedFences\x12C\n" +
-	"\x0eabsorbed_holds\x18\x06 \x03(\v2\x1c.driftproof.internal.v1.HoldR\rabsorbedHolds\"\x80\x01\n" +
+	"\x0eabsorbed_holds\x18\x06 \x03(\v2\x1c.driftproof.internal.v1.HoldR\rabsorbedHolds\x12M\n" +
+	"\x11absorbed_lineages\x18( \x01(\v2 .driftproof.internal.v1.LineagesR\x10absorbedLineages\"\x80\x01\n" +
 	"\x05Fence\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12\x1d\n" +
@@ -1189,7 +1330,7 @@ const file_internal_wire_shard_proto_rawDesc = "" +
 	"request_id\x18\x06 \x01(\fR\trequestId\x12!\n" +
 	"\frecord_retry\x18\a \x01(\bR\vrecordRetry\x123\n" +
 	"\x15continues_transaction\x18\b \x01(\bR\x14continuesTransaction\x12!\n" +
-	"\fcontent_hash\x18\t \x01(\x06R\vcontentHash\"\xf3\x04\n" +
+	"\fcontent_hash\x18\t \x01(\x06R\vcontentHash\"\x92\x05\n" +
 	"\aCommand\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12>\n" +
 	"\tmutations\x18\x02 \x03(\v2 .driftproof.internal.v1.MutationR\tmutations\x122\n" +
@@ -1208,7 +1349,9 @@ const file_internal_wire_shard_proto_rawDesc = "" +
 	"splitMerge\x12)\n" +
 	"\x10restored_members\x18\v \x03(\fR\x0frestoredMembers\x12E\n" +
 	"\vmember_runs\x18\f \x03(\v2$.driftproof.internal.v1.ObservedSyncR\n" +
-	"memberRunsJ\x04\b\x05\x10\x06*b\n" +
+	"memberRuns\x12\x1d\n" +
+	"\n" +
+	"lineage_id\x18( \x01(\x06R\tlineageIdJ\x04\b\x05\x10\x06*b\n" +
 	"\x04Role\x12\x0e\n" +
 	"\n" +
 	"ROLE_VOTER\x10\x00\x12\x10\n" +
@@ -1240,7 +1383,7 @@ func file_internal_wire_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_wire_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_wire_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_wire_shard_proto_goTypes = []any{
 	(Role)(0),            // 0: driftproof.internal.v1.Role
 	(MergePhase)(0),      // 1: driftproof.internal.v1.MergePhase
@@ -1250,43 +1393,47 @@ var file_internal_wire_shard_proto_goTypes = []any{
 	(*ShardState)(nil),   // 5: driftproof.internal.v1.ShardState
 	(*Hold)(nil),         // 6: driftproof.internal.v1.Hold
 	(*HoldChange)(nil),   // 7: driftproof.internal.v1.HoldChange
-	(*EntryID)(nil),      // 8: driftproof.internal.v1.EntryID
-	(*Merge)(nil),        // 9: driftproof.internal.v1.Merge
-	(*SplitMerge)(nil),   // 10: driftproof.internal.v1.SplitMerge
-	(*Fence)(nil),        // 11: driftproof.internal.v1.Fence
-	(*Mutation)(nil),     // 12: driftproof.internal.v1.Mutation
-	(*Command)(nil),      // 13: driftproof.internal.v1.Command
-	(*ObservedSync)(nil), // 14: driftproof.internal.v1.ObservedSync
+	(*Lineages)(nil),     // 8: driftproof.internal.v1.Lineages
+	(*EndedLineage)(nil), // 9: driftproof.internal.v1.EndedLineage
+	(*EntryID)(nil),      // 10: driftproof.internal.v1.EntryID
+	(*Merge)(nil),        // 11: driftproof.internal.v1.Merge
+	(*SplitMerge)(nil),   // 12: driftproof.internal.v1.SplitMerge
+	(*Fence)(nil),        // 13: driftproof.internal.v1.Fence
+	(*Mutation)(nil),     // 14: driftproof.internal.v1.Mutation
+	(*Command)(nil),      // 15: driftproof.internal.v1.Command
+	(*ObservedSync)(nil), // 16: driftproof.internal.v1.ObservedSync
 }
 var file_internal_wire_shard_proto_depIdxs = []int32{
 	0,  // 0: driftproof.internal.v1.Replica.role:type_name -> driftproof.internal.v1.Role
 	3,  // 1: driftproof.internal.v1.Descriptor.replicas:type_name -> driftproof.internal.v1.Replica
 	4,  // 2: driftproof.internal.v1.ShardState.shard:type_name -> driftproof.internal.v1.Descriptor
-	9,  // 3: driftproof.internal.v1.ShardState.merge:type_name -> driftproof.internal.v1.Merge
-	8,  // 4: driftproof.internal.v1.ShardState.splits:type_name -> driftproof.internal.v1.EntryID
-	14, // 5: driftproof.internal.v1.ShardState.member_runs:type_name -> driftproof.internal.v1.ObservedSync
+	11, // 3: driftproof.internal.v1.ShardState.merge:type_name -> driftproof.internal.v1.Merge
+	10, // 4: driftproof.internal.v1.ShardState.splits:type_name -> driftproof.internal.v1.EntryID
+	16, // 5: driftproof.internal.v1.ShardState.member_runs:type_name -> driftproof.internal.v1.ObservedSync
 	6,  // 6: driftproof.internal.v1.HoldChange.added:type_name -> driftproof.internal.v1.Hold
 	6,  // 7: driftproof.internal.v1.HoldChange.released:type_name -> driftproof.internal.v1.Hold
-	1,  // 8: driftproof.internal.v1.Merge.phase:type_name -> driftproof.internal.v1.MergePhase
-	4,  // 9: driftproof.internal.v1.Merge.partner:type_name -> driftproof.internal.v1.Descriptor
-	4,  // 10: driftproof.internal.v1.SplitMerge.shard:type_name -> driftproof.internal.v1.Descriptor
-	9,  // 11: driftproof.internal.v1.SplitMerge.merge:type_name -> driftproof.internal.v1.Merge
-	4,  // 12: driftproof.internal.v1.SplitMerge.created:type_name -> driftproof.internal.v1.Descriptor
-	5,  // 13: driftproof.internal.v1.SplitMerge.absorbed:type_name -> driftproof.internal.v1.ShardState
-	11, // 14: driftproof.internal.v1.SplitMerge.absorbed_fences:type_name -> driftproof.internal.v1.Fence
-	6,  // 15: driftproof.internal.v1.SplitMerge.absorbed_holds:type_name -> driftproof.internal.v1.Hold
-	2,  // 16: driftproof.internal.v1.Mutation.kind:type_name -> driftproof.internal.v1.MutationKind
-	12, // 17: driftproof.internal.v1.Command.mutations:type_name -> driftproof.internal.v1.Mutation
-	11, // 18: driftproof.internal.v1.Command.fence:type_name -> driftproof.internal.v1.Fence
-	7,  // 19: driftproof.internal.v1.Command.hold_change:type_name -> driftproof.internal.v1.HoldChange
-	4,  // 20: driftproof.internal.v1.Command.new_descriptor:type_name -> driftproof.internal.v1.Descriptor
-	10, // 21: driftproof.internal.v1.Command.split_merge:type_name -> driftproof.internal.v1.SplitMerge
-	14, // 22: driftproof.internal.v1.Command.member_runs:type_name -> driftproof.internal.v1.ObservedSync
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	9,  // 8: driftproof.internal.v1.Lineages.ended:type_name -> driftproof.internal.v1.EndedLineage
+	1,  // 9: driftproof.internal.v1.Merge.phase:type_name -> driftproof.internal.v1.MergePhase
+	4,  // 10: driftproof.internal.v1.Merge.partner:type_name -> driftproof.internal.v1.Descriptor
+	4,  // 11: driftproof.internal.v1.SplitMerge.shard:type_name -> driftproof.internal.v1.Descriptor
+	11, // 12: driftproof.internal.v1.SplitMerge.merge:type_name -> driftproof.internal.v1.Merge
+	4,  // 13: driftproof.internal.v1.SplitMerge.created:type_name -> driftproof.internal.v1.Descriptor
+	5,  // 14: driftproof.internal.v1.SplitMerge.absorbed:type_name -> driftproof.internal.v1.ShardState
+	13, // 15: driftproof.internal.v1.SplitMerge.absorbed_fences:type_name -> driftproof.internal.v1.Fence
+	6,  // 16: driftproof.internal.v1.SplitMerge.absorbed_holds:type_name -> driftproof.internal.v1.Hold
+	8,  // 17: driftproof.internal.v1.SplitMerge.absorbed_lineages:type_name -> driftproof.internal.v1.Lineages
+	2,  // 18: driftproof.internal.v1.Mutation.kind:type_name -> driftproof.internal.v1.MutationKind
+	14, // 19: driftproof.internal.v1.Command.mutations:type_name -> driftproof.internal.v1.Mutation
+	13, // 20: driftproof.internal.v1.Command.fence:type_name -> driftproof.internal.v1.Fence
+	7,  // 21: driftproof.internal.v1.Command.hold_change:type_name -> driftproof.internal.v1.HoldChange
+	4,  // 22: driftproof.internal.v1.Command.new_descriptor:type_name -> driftproof.internal.v1.Descriptor
+	12, // 23: driftproof.internal.v1.Command.split_merge:type_name -> driftproof.internal.v1.SplitMerge
+	16, // 24: driftproof.internal.v1.Command.member_runs:type_name -> driftproof.internal.v1.ObservedSync
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_shard_proto_init() }
@@ -1301,7 +1448,7 @@ func file_internal_wire_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_shard_proto_rawDesc), len(file_internal_wire_shard_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -451,7 +451,8 @@ type SnapshotHeader struct {
 	// A shard that the receiver must hold first, or 0.
 	RequiredShardId uint64 `protobuf:"varint,40,opt,name=required_shard_id,json=requiredShardId,proto3" json:"required_shard_id,omitempty"`
 	// The sender knows no majority without the receiver.
-	IsNeededForQuorum bool `protobuf:"varint,41,opt,name=is_needed_for_quorum,json=isNeededForQuorum,proto3" json:"is_needed_for_quorum,omitempty"`
+	IsNeededForQuorum bool      `protobuf:"varint,41,opt,name=is_needed_for_quorum,json=isNeededForQuorum,proto3" json:"is_needed_for_quorum,omitempty"`
+	Lineages          *Lineages `protobuf:"bytes,60,opt,name=lineages,proto3" json:"lineages,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -540,6 +541,13 @@ func (x *SnapshotHeader) GetIsNeededForQuorum() bool {
 		return x.IsNeededForQuorum
 	}
 	return false
+}
+
+func (x *SnapshotHeader) GetLineages() *Lineages {
+	if x != nil {
+		return x.Lineages
+	}
+	return nil
 }
 
 // SnapshotPart is one call of a transfer. The first has a header; the last returns once the snapshot is durable.
@@ -776,7 +784,7 @@ const file_internal_wire_store_proto_rawDesc = "" +
 	"\x04runs\x18\x03 \x03(\v2\x1b.driftproof.internal.v1.RunR\x04runs\x12@\n" +
 	"\n" +
 	"allow_list\x18\x05 \x01(\v2!.driftproof.internal.v1.AllowListR\tallowList\x12#\n" +
-	"\rtombstone_sum\x18\x06 \x01(\x04R\ftombstoneSumJ\x04\b\x04\x10\x05J\x04\b\a\x10\b\"\xf2\x02\n" +
+	"\rtombstone_sum\x18\x06 \x01(\x04R\ftombstoneSumJ\x04\b\x04\x10\x05J\x04\b\a\x10\b\"\xb0\x03\n" +
 	"\x0eSnapshotHeader\x128\n" +
 	"\x05state\x18\x01 \x01(\v2\".driftproof.internal.v1.ShardStateR\x05state\x125\n" +
 	"\x06fences\x18\x02 \x03(\v2\x1d.driftproof.internal.v1.FenceR\x06fences\x12&\n" +
@@ -785,7 +793,8 @@ const file_internal_wire_store_proto_rawDesc = "" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x122\n" +
 	"\x05holds\x18\x14 \x03(\v2\x1c.driftproof.internal.v1.HoldR\x05holds\x12*\n" +
 	"\x11required_shard_id\x18( \x01(\x04R\x0frequiredShardId\x12/\n" +
-	"\x14is_needed_for_quorum\x18) \x01(\bR\x11isNeededForQuorum\"\xbd\x01\n" +
+	"\x14is_needed_for_quorum\x18) \x01(\bR\x11isNeededForQuorum\x12<\n" +
+	"\blineages\x18< \x01(\v2 .driftproof.internal.v1.LineagesR\blineages\"\xbd\x01\n" +
 	"\fSnapshotPart\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x06R\n" +
 	"transferId\x12\x1d\n" +
@@ -821,6 +830,7 @@ var file_internal_wire_store_proto_goTypes = []any{
 	(*ShardState)(nil),          // 9: driftproof.internal.v1.ShardState
 	(*Fence)(nil),               // 10: driftproof.internal.v1.Fence
 	(*Hold)(nil),                // 11: driftproof.internal.v1.Hold
+	(*Lineages)(nil),            // 12: driftproof.internal.v1.Lineages
 }
 var file_internal_wire_store_proto_depIdxs = []int32{
 	6,  // 0: driftproof.internal.v1.Heartbeat.runs:type_name -> driftproof.internal.v1.Run
@@ -831,12 +841,13 @@ var file_internal_wire_store_proto_depIdxs = []int32{
 	9,  // 5: driftproof.internal.v1.SnapshotHeader.state:type_name -> driftproof.internal.v1.ShardState
 	10, // 6: driftproof.internal.v1.SnapshotHeader.fences:type_name -> driftproof.internal.v1.Fence
 	11, // 7: driftproof.internal.v1.SnapshotHeader.holds:type_name -> driftproof.internal.v1.Hold
-	3,  // 8: driftproof.internal.v1.SnapshotPart.header:type_name -> driftproof.internal.v1.SnapshotHeader
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	12, // 8: driftproof.internal.v1.SnapshotHeader.lineages:type_name -> driftproof.internal.v1.Lineages
+	3,  // 9: driftproof.internal.v1.SnapshotPart.header:type_name -> driftproof.internal.v1.SnapshotHeader
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_store_proto_init() }

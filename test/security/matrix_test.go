@@ -98,7 +98,7 @@ var namedAudiences = map[string]audience{
 	"OPERATION_INSPECT_NODE": nodes, "OPERATION_REBUILD_STEP": nodes, "OPERATION_SURVEY_STATUS": monitors,
 	"OPERATION_SPLIT": nodes, "OPERATION_MERGE": nodes, "OPERATION_CHANGE_REPLICAS": nodes, "OPERATION_TRANSFER_LEADER": nodes, "OPERATION_UNSPECIFIED": nodes,
 	"OPERATION_TOKEN_SYNC": nodes, "OPERATION_PUT": writers, "OPERATION_DELETE": writers, "OPERATION_ATOMIC_BATCH": writers,
-	"OPERATION_GET": readers, "OPERATION_SCAN": readers, "OPERATION_HISTORY": readers, "OPERATION_READ_TIMESTAMP": readers,
+	"OPERATION_GET": readers, "OPERATION_SCAN": readers, "OPERATION_HISTORY": readers, "OPERATION_READ_TIMESTAMP": readers, "OPERATION_POLL": readers,
 
 	"resolve_tenant": readers, "create_snapshot": readers, "delete_snapshot": readers, "list_snapshots": readers, "get_safe_point": readers,
 	"list_tenants": clusterReaders, "get_catalog_info": clusterReaders, "get_settings": clusterReaders, "get_tenant_rate": readers,

@@ -127,6 +127,17 @@ const CatalogRootKey = "root"
 // with the ID's sequence number in 8 big-endian bytes.
 const GroupedIDPrefix = "grouped/"
 
+// TenantIndexPrefix starts the keys of CatalogTenant that exist for exactly the lifetime of each tenant. A key continues with the
+// tenant's ID in 8 big-endian bytes, and its value is a wire.Tenant with only the name.
+const TenantIndexPrefix = "tenant/"
+
+// TenantIndexSpan returns the keys with TenantIndexPrefix.
+func TenantIndexSpan() Span {
+	span := UserSpan(CatalogTenant, []byte(TenantIndexPrefix), []byte(TenantIndexPrefix))
+	span.End[len(span.End)-1]++
+	return span
+}
+
 // TokenLogPrefix starts the keys of CatalogTenant that hold the log of access tokens. The key of
 // entry N continues with N in 8 big-endian bytes, from 1 without a gap.
 const TokenLogPrefix = "access-token/"

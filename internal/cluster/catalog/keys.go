@@ -17,7 +17,6 @@ const (
 	silencesKey  = "silences"                   // wire.NodeSilences
 
 	namePrefix       = "name/"       // name: wire.Tenant, whose created_at is 0 in the version that created it
-	tenantPrefix     = "tenant/"     // ID: wire.Tenant with only the name
 	deletionPrefix   = "deletion/"   // ID: wire.DeletionRecord
 	snapshotPrefix   = "snapshot/"   // ID: wire.SnapshotRecord
 	resultPrefix     = "result/"     // resultKind and request ID: wire.ResultRecord
@@ -27,7 +26,8 @@ const (
 	checkpointPrefix = "checkpoint/" // node ID: wire.Checkpoint
 	shardPrefix      = "shard/"      // ID: wire.Descriptor
 
-	groupedPrefix = keyspace.GroupedIDPrefix // sequence number of an ID that has a key group rule or is not consecutive: wire.Tenant with only that ID
+	tenantPrefix  = keyspace.TenantIndexPrefix // ID: wire.Tenant with only the name
+	groupedPrefix = keyspace.GroupedIDPrefix   // sequence number of an ID that has a key group rule or is not consecutive: wire.Tenant with only that ID
 )
 
 // resultKind keeps the results of different operations apart, should they share a request ID.

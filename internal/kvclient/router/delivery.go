@@ -41,7 +41,7 @@ func classifyOperation(operation wire.Operation) retryClass {
 	switch operation {
 	case wire.Operation_OPERATION_GET, wire.Operation_OPERATION_SCAN, wire.Operation_OPERATION_HISTORY,
 		wire.Operation_OPERATION_READ_TIMESTAMP, wire.Operation_OPERATION_CHECKSUM, wire.Operation_OPERATION_SURVEY_STATUS,
-		wire.Operation_OPERATION_DIRECTORY, wire.Operation_OPERATION_PING, wire.Operation_OPERATION_SCAN_APPLIED_CATALOG:
+		wire.Operation_OPERATION_DIRECTORY, wire.Operation_OPERATION_PING, wire.Operation_OPERATION_SCAN_APPLIED_CATALOG, wire.Operation_OPERATION_POLL:
 		return classReadOnly
 	case wire.Operation_OPERATION_PUT, wire.Operation_OPERATION_DELETE, wire.Operation_OPERATION_ATOMIC_BATCH:
 		return classDeduplicated

@@ -80,7 +80,9 @@ func (r *Replica) applyEntry(entry *raftpb.Entry) error {
 			return err
 		}
 	}
+	lastTimestamp := r.state.AppliedTimestamp
 	r.state.AppliedTimestamp = max(r.state.AppliedTimestamp, command.MinAppliedTimestamp)
+	r.applyLineage(&command, lastTimestamp)
 	if command.Fence != nil {
 		r.applyFence(command.Fence)
 	}

@@ -56,6 +56,8 @@ func (d *shardData) applySplit(created *wire.Descriptor) {
 	right.State.MemberRuns = d.state.MemberRuns
 	// safeguard: S1-split-carries-holds
 	right.State.SafePointVersion, right.Holds = d.state.SafePointVersion, d.holds.SelectSpan(created.Span())
+	right.Lineages = d.makeSplitLineages()
+	batch.PutLineages(created.ID(), right.Lineages)
 	batch.PutState(right.State)
 	// safeguard: S1-split-stores-holds
 	batch.AddHolds(created.ID(), right.Holds)

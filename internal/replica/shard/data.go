@@ -21,6 +21,8 @@ type shardData struct {
 	fences map[keyspace.TenantID]*wire.Fence
 	holds  mvcc.Holds
 	view   *View
+	// lineages is immutable, and nil before the first lineage.
+	lineages *wire.Lineages
 	// heldFences is immutable. In tenant order, it has the deletions below the watermark whose purge a hold delays (N4).
 	heldFences *[]*wire.Fence
 	// garbageUntil is at or above every timestamp that the watermark must reach to free something.
@@ -29,7 +31,7 @@ type shardData struct {
 
 func newShardData(config *Config, host Host, stored mvcc.StoredShard) *shardData {
 	d := &shardData{
-		config: config, host: host, state: stored.State, holds: stored.Holds, view: newView(stored.State, stored.Holds),
+		config: config, host: host, state: stored.State, holds: stored.Holds, lineages: stored.Lineages, view: newView(stored.State, stored.Holds),
 		fences: make(map[keyspace.TenantID]*wire.Fence, len(stored.Fences)), garbageUntil: hlc.Timestamp(stored.State.AppliedTimestamp),
 	}
 	for _, fence := range stored.Fences {
@@ -54,9 +56,9 @@ func (d *shardData) recordGarbage(timestamp uint64) {
 // State returns the applied state, which the caller must neither keep nor modify.
 func (d *shardData) State() *wire.ShardState { return d.state }
 
-// CloneStored returns the applied state, fences and holds, from which Open can reopen the replica.
+// CloneStored returns the applied state, fences, holds and lineages, from which Open can reopen the replica.
 func (d *shardData) CloneStored() mvcc.StoredShard {
-	return mvcc.StoredShard{State: d.state.CloneVT(), Fences: d.listFences(d.state.Shard.Span()), Holds: d.holds}
+	return mvcc.StoredShard{State: d.state.CloneVT(), Fences: d.listFences(d.state.Shard.Span()), Holds: d.holds, Lineages: d.lineages}
 }
 
 func (d *shardData) now() time.Duration { return d.host.Conditions().Now.Monotonic }

@@ -14,11 +14,12 @@ type Read struct {
 	Call      *Call
 	Timestamp hlc.Timestamp
 
-	view  *View
-	route *wire.Route
+	view     *View
+	route    *wire.Route
+	evidence *wire.Evidence
 	// watermarkBound is at or above the leader's watermark, for a follower's history. It is otherwise 0.
 	watermarkBound hlc.Timestamp
-	// fences are those of the span, for a checksum.
+	// fences are those of the span, for a checksum or an initial scan.
 	fences []*wire.Fence
 	// cache takes the result of a get, unless reservation is 0.
 	cache       *Cache
@@ -41,7 +42,7 @@ func (read Read) Execute(reader *mvcc.Reader) error {
 	case read.isRefused():
 		response = read.describeWatermark(read.view.watermark.Load(), read.view.getHolds())
 	default:
-		response.Timestamp, response.Route = uint64(read.Timestamp), read.route
+		response.Timestamp, response.Route, response.Evidence = uint64(read.Timestamp), read.route, read.evidence
 	}
 	read.Call.Finish(response)
 	return err
@@ -66,6 +67,8 @@ func (read Read) fetch(reader *mvcc.Reader) (response *wire.Response, err error)
 		return read.fetchScanPage(reader)
 	case wire.Operation_OPERATION_READ_TIMESTAMP:
 		return read.checkKeys(reader)
+	case wire.Operation_OPERATION_POLL:
+		return read.fetchPollPage(reader)
 	case wire.Operation_OPERATION_HISTORY:
 		return read.fetchHistoryPage(reader)
 	case wire.Operation_OPERATION_CHECKSUM:

@@ -152,7 +152,9 @@ func (d *shardData) isPermittedEverywhere(read Read) bool {
 	return hlc.Timestamp(read.getOldestTimestamp()) >= bound || read.isHeld(bound, holds)
 }
 
-// acceptsHolds is false if the read needs versions that a hold does not keep: those of other tenants, or every tombstone.
+// acceptsHolds is false if the read needs versions that a hold does not keep: those of other tenants, every tombstone, or every version.
 func (read Read) acceptsHolds() bool {
-	return read.Call.Request.Operation != wire.Operation_OPERATION_CHECKSUM && !read.Call.Request.WithAllDeletes
+	request := read.Call.Request
+	// safeguard: W2-no-hold
+	return request.Operation != wire.Operation_OPERATION_CHECKSUM && request.Operation != wire.Operation_OPERATION_POLL && !request.WithAllDeletes
 }

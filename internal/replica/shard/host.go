@@ -20,6 +20,7 @@ package shard
 import (
 	"time"
 
+	"github.com/driftproof/driftproof/internal/admission"
 	"github.com/driftproof/driftproof/internal/base/clusterversion"
 	"github.com/driftproof/driftproof/internal/base/hlc"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
@@ -82,6 +83,10 @@ type Config struct {
 	MaxClockSkew time.Duration
 	GCInterval   time.Duration
 	VersionGate  clusterversion.Gate
+	// BootID is random for each run of the node.
+	BootID uint64
+	// PollMemory is for the node's waiting polls and recent changes.
+	PollMemory *admission.Queue
 }
 
 // Call is one request on its way through a replica.
@@ -99,6 +104,8 @@ type Call struct {
 	// heldUntil limits the wait for write holds; it is 0 before the first wait.
 	heldUntil  time.Duration
 	isFinished bool
+	// poll is nil unless the call is a poll that has waited, or that reads the engine.
+	poll *poll
 	// confirmation, if not nil, must pass the response. It holds heldResponse in a list.
 	confirmation *Confirmation
 	heldResponse *wire.Response

@@ -23,6 +23,8 @@ type leadership struct {
 	// heldWrites wait for writeHolds.
 	heldWrites []*Call
 	writeHolds writeHolds
+	// polls is nil unless the shard has been polled recently.
+	polls *pollSet
 	pipeline
 	readQueue
 }
@@ -38,13 +40,15 @@ func newLeadership(data *shardData, member *consensus.Member, leader *consensus.
 func (l *leadership) isServing() bool { return l != nil && l.Phase == consensus.PhaseServing }
 
 func (l *leadership) hasCalls() bool {
-	return len(l.writes)+len(l.heldWrites)+len(l.writeHolds.byID)+len(l.stamper.blocked)+len(l.proposals)+len(l.unconfirmed)+len(l.rounds)+len(l.admissible) > 0 || l.groups.hasWork()
+	return len(l.writes)+len(l.heldWrites)+len(l.writeHolds.byID)+len(l.stamper.blocked)+len(l.proposals)+len(l.unconfirmed)+len(l.rounds)+len(l.admissible) > 0 ||
+		l.groups.hasWork() || l.polls != nil
 }
 
 // endLeadership answers proposed writes as unknown, since a successor may still commit them, and redirects all other calls.
 func (r *Replica) endLeadership(successor keyspace.NodeID) {
 	l := r.leader
 	r.leader = nil
+	l.closePolls()
 	route := r.makeRoute()
 	route.LeaderNodeId = cmp.Or(route.LeaderNodeId, uint64(successor))
 	for _, proposal := range l.proposals {
@@ -68,6 +72,7 @@ func (l *leadership) removeWaitingCalls(remove func(*Call) bool) {
 	l.stamper.blocked = slices.DeleteFunc(l.stamper.blocked, func(blocked blockedCall) bool { return remove(blocked.call) })
 	l.unconfirmed = slices.DeleteFunc(l.unconfirmed, remove)
 	l.admissible = slices.DeleteFunc(l.admissible, remove)
+	l.polls.removeWaiting(func(p *poll) bool { return remove(p.call) })
 	for _, round := range l.rounds {
 		round.calls = slices.DeleteFunc(round.calls, remove)
 	}
@@ -78,6 +83,7 @@ func (l *leadership) removeWaitingCalls(remove func(*Call) bool) {
 
 func (r *Replica) tickLeader() {
 	l := r.leader
+	r.tickPolls()
 	r.expireCalls()
 	l.writeHolds.removeExpired(r.now())
 	l.unblockHeldWrites()

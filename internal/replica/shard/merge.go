@@ -199,6 +199,8 @@ func (r *Replica) ObserveMergeOutcome(generation uint64, outcome MergeOutcome) {
 		merged.EndKey, merged.Generation = right.Shard.EndKey, max(generation, right.Shard.Generation)+1
 		// safeguard: S2-merge-carries-high-water
 		r.leader.HighWater = max(r.leader.HighWater, hlc.Timestamp(right.AppliedTimestamp)) + 1
-		r.leader.descriptorChanger.proposeSplitMerge(&wire.SplitMerge{Shard: merged, Absorbed: right, AbsorbedFences: outcome.Sealed.Fences, AbsorbedHolds: outcome.Sealed.Holds.Encode()})
+		r.leader.descriptorChanger.proposeSplitMerge(&wire.SplitMerge{
+			Shard: merged, Absorbed: right, AbsorbedFences: outcome.Sealed.Fences, AbsorbedHolds: outcome.Sealed.Holds.Encode(), AbsorbedLineages: outcome.Sealed.Lineages,
+		})
 	}
 }

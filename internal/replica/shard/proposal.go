@@ -127,6 +127,9 @@ func (p *pipeline) findPendingFence(tenant keyspace.TenantID) *proposal {
 func (l *leadership) propose(p *proposal) {
 	l.lastSequence++
 	p.command.Sequence, p.command.MinAppliedTimestamp = l.lastSequence, uint64(l.HighWater)
+	if endsLineage(&p.command) {
+		p.command.LineageId = l.makeLineageID(l.lastSequence)
+	}
 	l.proposals = append(l.proposals, p)
 	if p.changesDescriptor() || len(p.reads) > 0 {
 		l.AnnounceCommits()
@@ -148,6 +151,9 @@ func (r *Replica) finishProposals() {
 			if l.newestWrites[write.keyHash] == write {
 				delete(l.newestWrites, write.keyHash)
 			}
+		}
+		if l.polls != nil {
+			r.publishChanges(p)
 		}
 		for _, result := range p.results {
 			if p.changesDescriptor() {

@@ -40,7 +40,7 @@ type readQueue struct {
 func isRead(operation wire.Operation) bool {
 	switch operation {
 	case wire.Operation_OPERATION_GET, wire.Operation_OPERATION_SCAN, wire.Operation_OPERATION_HISTORY,
-		wire.Operation_OPERATION_READ_TIMESTAMP:
+		wire.Operation_OPERATION_READ_TIMESTAMP, wire.Operation_OPERATION_POLL:
 		return true
 	default:
 		return false
@@ -107,6 +107,13 @@ func (r *Replica) admitRead(call *Call) {
 		r.host.Redirect(call)
 		return
 	}
+	if request.Evidence != nil && !r.admitEvidence(call) {
+		return
+	}
+	if request.Operation == wire.Operation_OPERATION_POLL {
+		r.admitPoll(call)
+		return
+	}
 	given, timestamp := hlc.Timestamp(request.At), hlc.Timestamp(request.At)
 	if request.At == 0 {
 		given = hlc.Timestamp(request.After)
@@ -164,7 +171,7 @@ func (r *Replica) findAwaitedProposal(read *Read) *proposal {
 }
 
 func isReplicaRead(request *wire.Request) bool {
-	return request.Operation == wire.Operation_OPERATION_CHECKSUM || (request.AllowFollower && request.At != 0 && isRead(request.Operation))
+	return request.Operation == wire.Operation_OPERATION_CHECKSUM || (request.AllowFollower && request.At != 0 && isRead(request.Operation) && request.Evidence == nil)
 }
 
 // submitReplicaRead serves a read that any replica can answer once it has applied a timestamp at or above it (T10).
@@ -203,7 +210,11 @@ func (r *Replica) submitReplicaRead(call *Call) {
 func (r *Replica) startRead(read Read) {
 	call := read.Call
 	fence := r.fences[call.tenant()]
-	r.cleanup.isWatched = r.cleanup.isWatched || call.Request.At != 0 || call.Request.Operation != wire.Operation_OPERATION_GET
+	if call.Request.Operation == wire.Operation_OPERATION_POLL {
+		fence = nil // A poll returns the versions below the fence, and then reports it. On an idle shard it causes no watermark entry.
+	} else {
+		r.cleanup.isWatched = r.cleanup.isWatched || call.Request.At != 0 || call.Request.Operation != wire.Operation_OPERATION_GET
+	}
 	switch operation := call.Request.Operation; {
 	case read.view != r.view:
 		r.host.Redirect(call)
@@ -224,6 +235,10 @@ func (r *Replica) startRead(read Read) {
 	case r.leader != nil && r.cleanup.precedesDueWatermark(read):
 		r.cleanup.isAwaited = !r.leader.hasPendingWatermark()
 		r.leader.stamper.blocked = append(r.leader.stamper.blocked, blockedCall{call: call, awaitsWatermark: true})
+	case !r.hasHistoryOf(call.Request.Evidence):
+		call.Finish(r.describeChangedHistory(call.Request.Evidence))
+	case operation == wire.Operation_OPERATION_POLL:
+		r.startPoll(read)
 	case operation == wire.Operation_OPERATION_CHECKSUM:
 		read.route, read.fences = r.makeRoute(), r.listFences(read.view.Span)
 		r.host.StartRead(read)
@@ -232,6 +247,9 @@ func (r *Replica) startRead(read Read) {
 	default:
 		if operation == wire.Operation_OPERATION_SCAN && (call.Request.At == 0 || call.Request.Reverse) {
 			read.route = r.makeRoute() // Shows whether this shard alone made the timestamp fresh (T9), and holds the end of the scan.
+		}
+		if call.Request.Evidence != nil {
+			read.evidence = r.makeEvidence(read.Timestamp)
 		}
 		r.host.StartRead(read)
 	}

@@ -28,7 +28,9 @@ func (r *Replica) Submit(call *Call) {
 
 func (r *Replica) submitToLeader(call *Call) {
 	l := r.leader
-	r.load.record(call)
+	if call.Request.Operation != wire.Operation_OPERATION_POLL { // A split would not divide its cost.
+		r.load.record(call)
+	}
 	switch request := call.Request; {
 	// safeguard: T8-quorum-by-default
 	case isRead(request.Operation) && (request.At != 0 || request.AllowLease) && l.HasLease():

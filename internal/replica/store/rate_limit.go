@@ -77,7 +77,7 @@ func (b *tokenBucket) setRate(operationsPerSecond float64) {
 
 // take leaves a deficit if request's operations exceed the tokens, so that a batch above one second's worth can pass.
 func (b *tokenBucket) take(request *wire.Request, monotonicTime time.Duration) *wire.Response {
-	operationCount, isScan := max(len(request.Steps), 1), request.Operation == wire.Operation_OPERATION_SCAN
+	operationCount, isScan := max(len(request.Steps), 1), request.Operation == wire.Operation_OPERATION_SCAN || request.Operation == wire.Operation_OPERATION_POLL
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.requestCount.Add(uint64(operationCount))

@@ -137,6 +137,7 @@ func (r *snapshotReceiver) writeSnapshot(plan installation, t *transfer) error {
 	if plan.isStateOnly {
 		batch := s.config.Engine.NewBatch()
 		batch.PutState(t.header.State)
+		batch.PutLineages(t.header.State.Shard.ID(), t.header.Lineages)
 		return errors.Join(batch.Commit(), s.config.Engine.Flush())
 	}
 	span := t.header.State.Shard.Span()

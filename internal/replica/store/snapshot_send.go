@@ -66,7 +66,8 @@ func (d *snapshotSender) sendSnapshot(from *shard.Replica, to *wire.Replica, isN
 	state.MinTerm = max(state.MinTerm, from.GetLoggedTerm())
 	// safeguard: S5-snapshot-carries-holds
 	part := &wire.SnapshotPart{TransferId: s.config.Runtime.Uint64(), Header: &wire.SnapshotHeader{
-		State: state, Fences: export.Shard.Fences, Holds: export.Shard.Holds.Encode(), FromReplicaId: uint64(from.Member.ID()), ToReplicaId: to.ReplicaId,
+		State: state, Fences: export.Shard.Fences, Holds: export.Shard.Holds.Encode(), Lineages: export.Shard.Lineages,
+		FromReplicaId: uint64(from.Member.ID()), ToReplicaId: to.ReplicaId,
 	}}
 	part.Header.RequiredShardId = d.findRequiredNeighbour(state, to.Node())
 	part.Header.IsNeededForQuorum = isNeeded && s.config.VersionGate.IsActive(clusterversion.Extended)

@@ -28,7 +28,7 @@ func (s *Store) Submit(requests []*wire.Request, respond func(*wire.Response)) {
 	for index, request := range requests {
 		call := &calls[index]
 		*call = shard.Call{Request: request, Deadline: now + cmp.Or(request.GetTimeout(), wire.DefaultTimeout), Respond: finish}
-		if isStarted, refusal := s.admitCall(call, reading); isStarted {
+		if isStarted, refusal := s.admitCall(call, reading, respond); isStarted {
 			started = append(started, call)
 		} else if refusal != nil {
 			s.recordResponse(request, refusal, 0)
@@ -39,13 +39,17 @@ func (s *Store) Submit(requests []*wire.Request, respond func(*wire.Response)) {
 }
 
 // admitCall refuses a call before any work is spent on it. It returns neither result if the scheduler has queued the call.
-func (s *Store) admitCall(call *shard.Call, reading hlc.Reading) (isStarted bool, refusal *wire.Response) {
+func (s *Store) admitCall(call *shard.Call, reading hlc.Reading, respond func(*wire.Response)) (isStarted bool, refusal *wire.Response) {
 	request := call.Request
 	if err := validateRequest(request); err != nil {
 		return false, wire.ErrorResponse(err)
 	}
 	if s.isWorkerStalled(request, reading) { // Unlike CODE_OVERLOADED, this sends the caller to another replica.
 		return false, wire.Refusef(wire.Code_CODE_UNAVAILABLE, "the node's worker for shard %d has stalled for over %v", request.ShardId, workerStallTimeout)
+	}
+	if request.MayWait() {
+		refusal = s.admitWaitingPoll(call, reading.Monotonic, respond)
+		return refusal == nil, refusal
 	}
 	if refusal = s.rateLimiter.takeToken(request, reading.Monotonic); refusal == nil {
 		if verdict := s.scheduler.Admit(call, request, reading.Monotonic, call.Deadline); verdict != admission.Refused {

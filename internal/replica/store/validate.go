@@ -13,7 +13,11 @@ const (
 
 // validateLengths bounds the fields that a shard may keep or that admission does not count, whether or not the operation uses them.
 func validateLengths(request *wire.Request) error {
-	if length := max(len(request.Key), len(request.EndKey)); length > maxBoundBytes {
+	endKey := request.EndKey
+	if request.Poll.GetSpansTenants() {
+		endKey = endKey[min(keyspace.PrefixBytes, len(endKey)):]
+	}
+	if length := max(len(request.Key), len(endKey)); length > maxBoundBytes {
 		return wire.Errorf(wire.Code_CODE_TOO_LARGE, "key or end_key has %d bytes; the limit is %d for a key, and %d for a scan bound",
 			length, keyspace.MaxKeyBytes, maxBoundBytes)
 	}
@@ -42,6 +46,9 @@ func validateRequest(request *wire.Request) error {
 	if err := validateLengths(request); err != nil {
 		return err
 	}
+	if isPoll := request.Operation == wire.Operation_OPERATION_POLL; !isPoll && (request.Poll != nil || (request.Evidence != nil && request.Operation != wire.Operation_OPERATION_SCAN)) {
+		return wire.InvalidArgumentf("%s takes neither poll nor evidence", request.Operation)
+	}
 	isCatalog := request.TenantId == uint64(keyspace.CatalogTenant)
 	switch request.Operation {
 	case wire.Operation_OPERATION_PUT, wire.Operation_OPERATION_DELETE, wire.Operation_OPERATION_ATOMIC_BATCH:
@@ -57,6 +64,8 @@ func validateRequest(request *wire.Request) error {
 		return wire.ValidateWrite(request.Key, request.Value, request.Condition)
 	case wire.Operation_OPERATION_GET, wire.Operation_OPERATION_HISTORY:
 		return wire.ValidateKeyValue(request.Key, nil)
+	case wire.Operation_OPERATION_POLL:
+		return wire.ValidatePoll(request)
 	case wire.Operation_OPERATION_TRANSACTION:
 		if !isCatalog {
 			return wire.InvalidArgumentf("only the catalog takes transactions")

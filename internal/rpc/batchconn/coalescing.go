@@ -20,7 +20,7 @@ type coalescing struct {
 
 // isBatchDue requires c.mutex.
 func (c *connection) isBatchDue() bool {
-	return len(c.queue) > 1 || (c.lastID-c.sentID)*coalescingDivisor >= uint64(len(c.calls))
+	return len(c.queue) > 1 || (c.lastID-c.sentID)*coalescingDivisor >= uint64(len(c.calls)-c.waitingCount)
 }
 
 // startBatch follows the first request of an empty queue. It requires c.mutex.

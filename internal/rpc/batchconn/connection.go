@@ -25,6 +25,8 @@ type call struct {
 	expiryTick uint64
 	ctx        context.Context
 	size       int
+	// mayWait is wire.Request.MayWait.
+	mayWait bool
 	// overdueAtID is the connection's lastID when the router.IdleTimeout of ctx passed, or 0.
 	overdueAtID uint64
 }
@@ -50,10 +52,12 @@ type connection struct {
 
 	mutex sync.Mutex
 	// stream is nil unless the node has accepted one.
-	stream     *framing.Stream
-	calls      map[uint64]*call
-	queue      []*encodedBatch
-	coalescing coalescing
+	stream *framing.Stream
+	calls  map[uint64]*call
+	// waitingCount counts the calls with mayWait.
+	waitingCount int
+	queue        []*encodedBatch
+	coalescing   coalescing
 	// queueSpace is not nil while calls wait for the queue to shrink, and is closed to unblock them.
 	queueSpace chan struct{}
 	// sentID <= lastID. A request with an ID above sentID is still in queue. ID 0 is a ping that is not timed.
@@ -136,7 +140,9 @@ func (c *connection) enqueueCall(ctx context.Context, request *wire.Request, pen
 	wasEmpty := len(c.queue) == 0
 	pending.size = c.appendRequest(request)
 	pending.expiryTick = c.tick + countTicks(timeout+expiryGrace)
-	c.calls[request.Id] = pending
+	if c.calls[request.Id], pending.mayWait = pending, request.MayWait(); pending.mayWait {
+		c.waitingCount++
+	}
 	if len(c.calls) == 1 {
 		notify(c.watchdogSignal)
 		return c.stream, nil
@@ -235,10 +241,18 @@ func (c *connection) deliverResult(id uint64, result callResult) {
 
 // finishCall does nothing if the call has already finished. It requires c.mutex.
 func (c *connection) finishCall(id uint64, result callResult) {
-	if pending := c.calls[id]; pending != nil {
-		delete(c.calls, id)
+	if pending := c.removeCall(id); pending != nil {
 		pending.result <- result
 	}
+}
+
+// removeCall returns nil if the call has already finished. It requires c.mutex.
+func (c *connection) removeCall(id uint64) *call {
+	pending := c.calls[id]
+	if delete(c.calls, id); pending != nil && pending.mayWait {
+		c.waitingCount--
+	}
+	return pending
 }
 
 // deliverResponses also ends a failure, because the node answers again. It unblocks the callers
@@ -254,8 +268,7 @@ func (c *connection) deliverResponses(responses []*wire.Response, buffer []*call
 			}
 			c.timedPingID, c.roundTripTicks = 0, c.countPingTicks()
 		}
-		buffer = append(buffer, c.calls[response.Id])
-		delete(c.calls, response.Id)
+		buffer = append(buffer, c.removeCall(response.Id))
 	}
 	c.sendDueBatch()
 	c.mutex.Unlock()

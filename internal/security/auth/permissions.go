@@ -21,6 +21,7 @@ var operationAccess = map[wire.Operation]Access{
 	wire.Operation_OPERATION_SCAN:           AccessRead,
 	wire.Operation_OPERATION_HISTORY:        AccessRead,
 	wire.Operation_OPERATION_READ_TIMESTAMP: AccessRead,
+	wire.Operation_OPERATION_POLL:           AccessRead,
 
 	wire.Operation_OPERATION_PUT:          AccessWrite,
 	wire.Operation_OPERATION_DELETE:       AccessWrite,
@@ -119,6 +120,8 @@ func findRequestAccess(request *wire.Request) Access {
 	switch {
 	case !isListed, isCatalog && access == AccessWrite:
 		return AccessNode
+	case request.PollsTenantIndex(), !isCatalog && request.Poll.GetSpansTenants() && access == AccessRead:
+		return AccessReadAll
 	case isCatalog && access == AccessRead && request.Operation != wire.Operation_OPERATION_READ_TIMESTAMP:
 		return AccessAdmin // The catalog holds the tokens' hashes.
 	}

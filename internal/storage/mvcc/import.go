@@ -118,6 +118,9 @@ func (i *Import) stageMetadata(shard StoredShard) error {
 			return err
 		}
 	}
+	if err := i.stageLineages(shard.Lineages); err != nil {
+		return err
+	}
 	if err := i.tables.startRange(makeShardRange(tagState, i.shard.ID())); err != nil {
 		return err
 	}

@@ -20,6 +20,7 @@ import (
 //	held index    'h' shard timestamp, prefix of a version
 //	hold          'e' shard tenant timestamp 00
 //	fence         'f' shard tenant 00
+//	lineages      'l' shard 00
 //	shard state   's' shard 00
 //	tombstone     't' shard 00
 //	orphans       'k' 00
@@ -35,6 +36,7 @@ const (
 	tagGarbage       byte = 'g'
 	tagHeld          byte = 'h'
 	tagOrphanedSpans byte = 'k'
+	tagLineages      byte = 'l'
 	tagRetry         byte = 'r'
 	tagState         byte = 's'
 	tagTombstone     byte = 't'

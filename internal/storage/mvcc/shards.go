@@ -16,6 +16,8 @@ type StoredShard struct {
 	// Fences are loaded in tenant ID order.
 	Fences []*wire.Fence
 	Holds  Holds
+	// Lineages is nil before the first lineage.
+	Lineages *wire.Lineages
 }
 
 func makeStateKey(state *wire.ShardState) []byte {
@@ -70,6 +72,9 @@ func readShards(iterator *pebble.Iterator, stateKeys keyRange) ([]StoredShard, e
 		if err != nil {
 			return nil, fmt.Errorf("read the holds of shard %d: %w", state.Shard.ID(), err)
 		}
+		if shards[i].Lineages, err = readLineages(iterator, state.Shard.ID()); err != nil {
+			return nil, fmt.Errorf("read the lineages of shard %d: %w", state.Shard.ID(), err)
+		}
 	}
 	return shards, nil
 }
@@ -104,7 +109,7 @@ func (e *Engine) readTombstones(keys keyRange) (map[keyspace.ShardID]keyspace.Re
 	return tombstones, err
 }
 
-// DestroyShard atomically and durably removes the data in span and shard's state, fences, holds and
+// DestroyShard atomically and durably removes the data in span and shard's state, fences, holds, lineages and
 // indexes, and raises its tombstone to minReplica. A span without Start, that of a replica that never
 // had a descriptor, holds no data.
 func (e *Engine) DestroyShard(shard keyspace.ShardID, span keyspace.Span, minReplica keyspace.ReplicaID) error {
@@ -118,7 +123,7 @@ func (e *Engine) DestroyShard(shard keyspace.ShardID, span keyspace.Span, minRep
 		batch.PurgeSpan(span)
 	}
 	batch.deleteRanges(makeShardRange(tagFence, shard), makeShardRange(tagGarbage, shard), makeShardRange(tagState, shard))
-	batch.deleteRanges(makeShardRange(tagHold, shard), makeShardRange(tagHeld, shard))
+	batch.deleteRanges(makeShardRange(tagHold, shard), makeShardRange(tagHeld, shard), makeShardRange(tagLineages, shard))
 	batch.set(tombstoneKeys.start, binary.BigEndian.AppendUint64(nil, uint64(max(minReplica, tombstones[shard]))))
 	e.garbage.remove(shard)
 	if err := batch.Commit(); err != nil {

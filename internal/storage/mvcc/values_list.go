@@ -1,0 +1,22 @@
+package mvcc
+
+import (
+	"github.com/driftproof/driftproof/internal/base/hlc"
+	"github.com/driftproof/driftproof/internal/base/keyspace"
+)
+
+// ListValues returns one page of what span, which may cover several tenants, shows at timestamp at.
+func (r *Reader) ListValues(span keyspace.Span, at hlc.Timestamp, isKeysOnly bool) (result ChangePage, err error) {
+	getTenant := func(prefix []byte) keyspace.TenantID { return keyspace.Key(prefix[1:]).Tenant() }
+	items := newPage(MaxPageItems)
+	r.isForeground = false
+	resumePrefix, err := r.visitValues(span, at, &items, isKeysOnly, func(prefix []byte, entry suffix, stored []byte) error {
+		item := newItem(prefix, entry.timestamp, stored)
+		result.Changes = append(result.Changes, Change{getTenant(prefix), item})
+		return r.addItem(&items, item, entry)
+	})
+	if resumePrefix != nil {
+		result.ResumeKey = keyspace.MakeKey(getTenant(resumePrefix), appendUserKey(nil, resumePrefix))
+	}
+	return result, err
+}
