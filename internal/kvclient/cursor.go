@@ -1,7 +1,9 @@
 package kvclient
 
 import (
+	"bytes"
 	"encoding/binary"
+	"slices"
 	"strings"
 
 	"github.com/driftproof/driftproof/internal/base/hlc"
@@ -9,118 +11,174 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// A cursor names the state of a key range that a consumer has. A timestamp alone cannot, because after a
-// rollback the same timestamp shows other data. It is encoded as a page token whose position is
+// A cursor says up to which timestamp a consumer has each key span, and from which history of its shard (W3). A timestamp alone
+// cannot, because after a rollback it shows other data. It lists spans and not shards, so splits, merges and moves are ordinary redirects.
+// Scans and watches share it. It is encoded as a page token with the lowest timestamp, whose position is
 //
-//	evidence kind (1 byte) | evidence
-//
-// The only kind is the range's checksum at the timestamp. Callers never parse a cursor, so another kind needs no change of the API.
-const (
-	checksumEvidence = 1
-	checksumBytes    = 8
-)
+//	format (1 byte) | digest of the query (8) | hold ID (varint) | segments
+const cursorFormat = 2
+
+// MaxPartitionCount bounds the count of PartitionCursor.
+const MaxPartitionCount = 1024
+
+// cursorChecksumSeed is the same for all queries, because PartitionCursor has only the cursor.
+var cursorChecksumSeed = digestQuery("cursor", "")
+
+var errDamagedCursor = wire.InvalidArgumentf("cursor is damaged")
 
 type cursor struct {
-	timestamp hlc.Timestamp
-	tenant    keyspace.TenantID
-	checksum  uint64
+	query queryDigest
+	// tenant is allTenants for a watch of all.
+	tenant keyspace.TenantID
+	// holdID is the snapshot that the watch held last, or 0.
+	holdID   uint64
+	segments segments
 }
 
 func digestCursor(tenantName string, keys keyRange) queryDigest {
 	return digestQuery("cursor", tenantName, keys.start, keys.end)
 }
 
-func (c cursor) encode(query queryDigest) string {
-	return pageToken{timestamp: c.timestamp, tenant: c.tenant, position: binary.BigEndian.AppendUint64([]byte{checksumEvidence}, c.checksum)}.encode(query)
+func (c cursor) encode() string {
+	position := binary.AppendUvarint(binary.BigEndian.AppendUint64([]byte{cursorFormat}, uint64(c.query)), c.holdID)
+	base := c.segments.getLowestTimestamp()
+	return pageToken{timestamp: base, tenant: c.tenant, position: c.segments.appendEncoded(position, base)}.encode(cursorChecksumSeed)
 }
 
 // decodeCursor accepts white space and a byte order mark around text, which is usually kept in a file.
-func decodeCursor(text string, query queryDigest) (cursor, error) {
-	token, err := decodePageToken(strings.Trim(text, " \t\r\n\uFEFF"), query)
-	switch {
-	case err != nil || token.timestamp == 0 || len(token.position) == 0:
-		return cursor{}, wire.InvalidArgumentf("cursor is damaged, or belongs to a scan of another tenant name, prefix, start or end")
-	case token.position[0] != checksumEvidence || len(token.position) != 1+checksumBytes:
-		return cursor{}, wire.InvalidArgumentf("cursor is from a later release: it has evidence of kind %d, expected %d", token.position[0], checksumEvidence)
+func decodeCursor(text string) (c cursor, err error) {
+	if len(text) > MaxTokenLength {
+		return c, wire.Errorf(wire.Code_CODE_TOO_LARGE, "cursor has %d bytes; the limit is %d", len(text), MaxTokenLength)
 	}
-	return cursor{timestamp: token.timestamp, tenant: token.tenant, checksum: binary.BigEndian.Uint64(token.position[1:])}, nil
+	token, err := decodePageToken(strings.Trim(text, " \t\r\n\uFEFF"), cursorChecksumSeed)
+	if err != nil || len(token.position) == 0 {
+		return c, errDamagedCursor
+	}
+	if token.position[0] != cursorFormat {
+		return c, wire.InvalidArgumentf("cursor is from another release: it has format %d, expected %d", token.position[0], cursorFormat)
+	}
+	reader := &fieldReader{data: token.position[1:]}
+	c = cursor{query: queryDigest(reader.readFixed()), tenant: token.tenant, holdID: reader.readVarint()}
+	if c.segments = decodeSegments(reader, token.timestamp); reader.isMalformed || len(reader.data) > 0 {
+		return cursor{}, errDamagedCursor
+	}
+	return c, nil
 }
 
-// cursorScan is one page's part in a scan that takes or returns a cursor. Its methods do nothing for nil, which is any other scan.
-type cursorScan struct {
-	digest queryDigest
-	// base is zero unless the scan continues a cursor.
-	base cursor
-	// checksum and sinceChecksum are the sums of the pages so far. The page token carries them.
-	checksum, sinceChecksum uint64
+// decodeCursorOf is decodeCursor for a query of keys in the tenant with tenantName, or of all tenants if that is empty.
+func decodeCursorOf(text, tenantName string, keys keyRange) (cursor, error) {
+	c, err := decodeCursor(text)
+	if err != nil {
+		return c, err
+	}
+	// The checksum is no signature, and a node polls with its own credentials.
+	permitted := listWatchedSpans(c.tenant, keys)
+	// safeguard: cursor-spans
+	isForeign := slices.ContainsFunc(c.segments, func(s segment) bool { return !permitted.Covers(s.span) })
+	if c.query != digestCursor(tenantName, keys) || (c.tenant == allTenants) != (tenantName == "") || isForeign {
+		return cursor{}, wire.InvalidArgumentf("cursor belongs to a scan or watch of another tenant name, key, prefix, start or end")
+	}
+	return c, nil
 }
 
-// newCursorScan returns nil unless query takes or returns a cursor.
-func newCursorScan(tenantName string, query *ScanQuery, keys keyRange) (scan *cursorScan, err error) {
-	switch {
-	case query.Cursor == "" && !query.WithCursor:
-		return nil, nil
-	case query.IsReverse || query.UncheckedSince != 0:
-		return nil, wire.InvalidArgumentf("cursor and with_cursor exclude reverse and unchecked_since")
+// listWatchedSpans returns keys of tenant or, for allTenants, the index of tenants and all their keys.
+func listWatchedSpans(tenant keyspace.TenantID, keys keyRange) keyspace.SpanSet {
+	if tenant == allTenants {
+		return keyspace.SpanSet{keyspace.TenantIndexSpan(), {Start: keyspace.TenantSpan(keyspace.CatalogTenant).End}}
 	}
-	scan = &cursorScan{digest: digestCursor(tenantName, keys)}
-	if query.Cursor != "" {
-		scan.base, err = decodeCursor(query.Cursor, scan.digest)
-	}
-	return scan, err
+	return keyspace.SpanSet{keyspace.UserSpan(tenant, keys.start, keys.end)}
 }
 
-// digestPages distinguishes the scan's page tokens from those of a scan with another cursor, or none.
-func (s *cursorScan) digestPages() queryDigest {
-	if s == nil {
-		return 0
+// PartitionCursor divides a cursor into at most count, each with about the same number of shards, and so of requests.
+// Each key belongs to one of them. All have the creations and deletions of tenants, if the cursor has those.
+func PartitionCursor(text string, count int) (cursors []string, err error) {
+	if count < 1 || count > MaxPartitionCount {
+		return nil, wire.InvalidArgumentf("count is %d, expected 1 to %d", count, MaxPartitionCount)
 	}
-	return digestQuery("cursor-pages", s.base.encode(s.digest))
+	whole, err := decodeCursor(text)
+	if err != nil {
+		return nil, err
+	}
+	sharedCount := 0
+	for sharedCount < len(whole.segments) && whole.segments[sharedCount].isInCatalog() {
+		sharedCount++
+	}
+	shared, divided := whole.segments[:sharedCount], whole.segments[sharedCount:]
+	count = max(min(count, len(divided)), 1)
+	for index := range count {
+		own := divided[index*len(divided)/count : (index+1)*len(divided)/count]
+		// None takes over the hold, which the others still need.
+		cursors = append(cursors, cursor{query: whole.query, tenant: whole.tenant, segments: slices.Concat(shared, own)}.encode())
+	}
+	return cursors, nil
 }
 
-// encodePosition returns the position of the page token that continues at resumeKey.
-func (s *cursorScan) encodePosition(resumeKey []byte) []byte {
-	if s == nil {
-		return resumeKey
-	}
-	return append(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, s.checksum), s.sinceChecksum), resumeKey...)
+// segment is a span whose versions up to timestamp a consumer has.
+type segment struct {
+	span      keyspace.Span
+	timestamp hlc.Timestamp
+	// lineageID is 0 until a shard has given evidence.
+	lineageID        uint64
+	appliedTimestamp hlc.Timestamp
+	// needsScan is set while the consumer lacks the values at timestamp.
+	needsScan bool
+
+	// The remaining fields are not encoded. isVerified is set once a shard has answered in this watch.
+	isVerified bool
+	// fencedAt is 0 unless no version will follow timestamp.
+	fencedAt hlc.Timestamp
 }
 
-// decodePosition is the inverse of encodePosition, and restores the sums.
-func (s *cursorScan) decodePosition(position []byte) (resumeKey []byte, err error) {
-	switch {
-	case s == nil:
-		return position, nil
-	case len(position) < 2*checksumBytes:
-		return nil, errTokenMismatch
-	}
-	s.checksum, s.sinceChecksum = binary.BigEndian.Uint64(position), binary.BigEndian.Uint64(position[checksumBytes:])
-	return position[2*checksumBytes:], nil
+func (s *segment) isInCatalog() bool { return s.span.Start.Tenant() == keyspace.CatalogTenant }
+
+func (s *segment) getEvidence() *wire.Evidence {
+	return &wire.Evidence{LineageId: s.lineageID, AppliedTimestamp: uint64(s.appliedTimestamp), Timestamp: uint64(s.timestamp)}
 }
 
-// checkTenant refuses a cursor of another tenant of the same name.
-func (s *cursorScan) checkTenant(view readView) error {
-	if s == nil || s.base.timestamp == 0 || (view.tenant == s.base.tenant && view.createdAt <= s.base.timestamp) {
-		return nil
-	}
-	return wire.Errorf(wire.Code_CODE_HISTORY_CHANGED,
-		"the tenant was re-created or restored after the cursor's timestamp %d; start again with a scan without cursor", s.base.timestamp)
+func makeSegment(span keyspace.Span, evidence *wire.Evidence) segment {
+	return segment{span: span, timestamp: hlc.Timestamp(evidence.Timestamp), lineageID: evidence.LineageId, appliedTimestamp: hlc.Timestamp(evidence.AppliedTimestamp)}
 }
 
-// addPage adds the checksums of page. For the last page it verifies the base, and sets page.Cursor.
-func (s *cursorScan) addPage(page *Page, tenant keyspace.TenantID, isLast bool) error {
-	if s == nil {
-		return nil
+// segments are in key order, and neither empty nor overlapping.
+type segments []segment
+
+// getLowestTimestamp returns 0 if there is no segment.
+func (s segments) getLowestTimestamp() (lowest hlc.Timestamp) {
+	for index := range s {
+		if index == 0 || s[index].timestamp < lowest {
+			lowest = s[index].timestamp
+		}
 	}
-	s.checksum, s.sinceChecksum = s.checksum+page.Checksum, s.sinceChecksum+page.SinceChecksum
-	if !isLast {
-		return nil
+	return lowest
+}
+
+func (s segments) getHighestTimestamp() (highest hlc.Timestamp) {
+	for index := range s {
+		highest = max(highest, s[index].timestamp)
 	}
-	// safeguard: cursor-checksum
-	if s.sinceChecksum != s.base.checksum {
-		return wire.Errorf(wire.Code_CODE_HISTORY_CHANGED, "the keys at the cursor's timestamp %d differ from those that its scan read, "+
-			"so the cluster was rolled back or replaced; discard this scan's pages, and start again with a scan without cursor", s.base.timestamp)
+	return highest
+}
+
+// add appends next, unless that is empty. It extends the last segment instead if both are equally advanced in one lineage.
+func (s segments) add(next segment) segments {
+	if next.span.IsEmpty() {
+		return s
 	}
-	page.Cursor = cursor{timestamp: page.Timestamp, tenant: tenant, checksum: s.checksum}.encode(s.digest)
-	return nil
+	if count := len(s); count > 0 {
+		if last := &s[count-1]; last.lineageID == next.lineageID && last.timestamp == next.timestamp && last.needsScan == next.needsScan &&
+			last.isVerified == next.isVerified && bytes.Equal(last.span.End, next.span.Start) {
+			last.span.End, last.appliedTimestamp, last.fencedAt = next.span.End, max(last.appliedTimestamp, next.appliedTimestamp), max(last.fencedAt, next.fencedAt)
+			return s
+		}
+	}
+	return append(s, next)
+}
+
+// selectSpan returns a copy of the parts of s in span.
+func (s segments) selectSpan(span keyspace.Span) (selected segments) {
+	for _, current := range s {
+		current.span = current.span.Intersect(span)
+		selected = selected.add(current)
+	}
+	return selected
 }

@@ -1,29 +1,68 @@
 package kvclient
 
 import (
+	"context"
+	"errors"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftproof/driftproof/internal/base/hlc"
+	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
+func makeCursor(tenant keyspace.TenantID, name string, spans ...keyspace.Span) cursor {
+	c := cursor{query: digestCursor(name, keyRange{}), tenant: tenant, holdID: 3}
+	for index, span := range spans {
+		c.segments = append(c.segments, segment{span: span, timestamp: hlc.Timestamp(50 + index), lineageID: 7, appliedTimestamp: 51})
+	}
+	return c
+}
+
 func FuzzDecodeCursor(f *testing.F) {
-	digest := digestCursor("acme", keyRange{})
-	f.Add(cursor{timestamp: 5, tenant: 1, checksum: 7}.encode(digest), []byte{checksumEvidence})
-	f.Add(" \n", []byte{2, 0, 0, 0, 0, 0, 0, 0, 0})
+	valid := makeCursor(1, "acme", keyspace.UserSpan(1, nil, []byte("m")), keyspace.UserSpan(1, []byte("m"), []byte("n")), keyspace.UserSpan(1, []byte("x"), nil))
+	decoded, err := decodeCursor("\uFEFF" + valid.encode() + "\r\n")
+	require.NoError(f, err)
+	require.Equal(f, valid, decoded)
+	token, err := decodePageToken(valid.encode(), cursorChecksumSeed)
+	require.NoError(f, err)
+	f.Add(valid.encode(), token.position)
+	f.Add(" \n", []byte{cursorFormat, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff, 0xff, 0x7f})
 	f.Fuzz(func(t *testing.T, text string, position []byte) {
-		for _, text := range []string{text, pageToken{timestamp: 1, position: position}.encode(digest)} {
-			decoded, err := decodeCursor(text, digest)
+		for _, text := range []string{text, pageToken{timestamp: 1, position: position}.encode(cursorChecksumSeed)} {
+			decoded, err := decodeCursor(text)
 			if err != nil {
 				requireCode(t, wire.Code_CODE_INVALID_ARGUMENT, err)
 				continue
 			}
-			repeated, err := decodeCursor(decoded.encode(digest), digest)
+			repeated, err := decodeCursor(decoded.encode())
 			require.NoError(t, err)
 			require.Equal(t, decoded, repeated)
+			_, err = PartitionCursor(text, 2)
+			require.NoError(t, err)
 		}
 	})
+}
+
+// A node polls with its own credentials for the callers of HTTP and gRPC.
+func TestForgedCursorReachesNoOtherKeys(t *testing.T) {
+	_, tenant := newTenant(t)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	consumer := Consumer{Deliver: func([]Event) error { return errors.New("the watch has started") }}
+	scoped := tenant.session.db.NewScopedSession(0, TenantInfo{ID: 1, Name: "own"}, false).Tenant("own", 0)
+	for _, span := range []keyspace.Span{keyspace.TenantSpan(2), keyspace.TenantIndexSpan(), {Start: keyspace.MakeKey(1, nil)}} {
+		err := scoped.Watch(ctx, WatchQuery{Cursor: makeCursor(1, "own", span).encode()}, consumer)
+		require.ErrorContains(t, err, "cursor belongs to", "a forged span was polled")
+	}
+	err := scoped.Watch(ctx, WatchQuery{Cursor: makeCursor(2, "own", keyspace.TenantSpan(2)).encode()}, consumer)
+	require.ErrorContains(t, err, "re-created", "another tenant was polled")
+	err = scoped.Watch(ctx, WatchQuery{Cursor: makeCursor(allTenants, "own", keyspace.TenantSpan(2)).encode()}, consumer)
+	require.ErrorContains(t, err, "cursor belongs to")
+	err = tenant.session.Watch(ctx, WatchQuery{Cursor: makeCursor(allTenants, "", keyspace.TenantSpan(keyspace.CatalogTenant)).encode()}, consumer)
+	require.ErrorContains(t, err, "cursor belongs to", "the catalog's tokens were polled")
 }
 
 func TestPageTokenAndCursorAreNotInterchangeable(t *testing.T) {

@@ -198,6 +198,9 @@ func (c *fakeCluster) executeRead(shard *fakeShard, request *wire.Request) *wire
 		items := c.listVersions(key, min(at, request.HistoryBefore-1)) // 0 wraps around to no bound.
 		response.Items, response.HasMore = items[:min(limit, len(items))], len(items) > limit
 	default:
+		if request.Evidence != nil {
+			response.Evidence = &wire.Evidence{LineageId: shard.route.Shard.ShardId, Timestamp: at}
+		}
 		c.scanShard(shard, keyspace.UserSpan(tenant, request.Key, request.EndKey), limit, response)
 	}
 	return response

@@ -43,6 +43,8 @@ type readView struct {
 	allowLease    bool
 	allowFollower bool
 	withChecksums bool
+	// cursors is nil unless the read is a scan that takes or returns a cursor.
+	cursors *cursorScan
 }
 
 func (v readView) newRequest(operation wire.Operation, key []byte) *wire.Request {

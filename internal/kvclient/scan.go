@@ -163,7 +163,7 @@ func (t *Tenant) ScanPage(ctx context.Context, query ScanQuery, options ReadOpti
 	}
 	since := query.UncheckedSince
 	if cursors != nil {
-		since, options.WithChecksums = cursors.base.timestamp, true
+		since = cursors.base.segments.getLowestTimestamp()
 	}
 	digest := digestQuery(query.formatKind(), t.name, query.Prefix, query.Start, query.End) ^ queryDigest(since) ^ cursors.digestPages()
 	if query.PageToken != "" {
@@ -171,7 +171,7 @@ func (t *Tenant) ScanPage(ctx context.Context, query ScanQuery, options ReadOpti
 		if t, token, err = t.resumeQuery(query.PageToken, digest, options.At); err != nil {
 			return Page{}, err
 		}
-		if token.position, err = cursors.decodePosition(token.position); err != nil {
+		if token.position, err = cursors.decodePosition(token); err != nil {
 			return Page{}, err
 		}
 		if bytes.Compare(token.position, keys.start) < 0 ||
@@ -186,14 +186,14 @@ func (t *Tenant) ScanPage(ctx context.Context, query ScanQuery, options ReadOpti
 		defer cancel()
 	}
 	response, tenant := t.read(ctx, keys.start, options, func(ctx context.Context, view readView) *wire.Response {
-		if err := cursors.checkTenant(view); err != nil {
+		if err := cursors.checkView(view); err != nil {
 			return wire.ErrorResponse(err)
 		}
 		view, err := t.restrictToChanges(ctx, view, since, query.PageToken == "")
 		if err != nil {
 			return wire.ErrorResponse(err)
 		}
-		view.withChecksums = options.WithChecksums
+		view.withChecksums, view.cursors = options.WithChecksums, cursors
 		return t.scanRange(ctx, view, &query, keys, limit)
 	})
 	if err := response.Err(); err != nil {
@@ -201,11 +201,10 @@ func (t *Tenant) ScanPage(ctx context.Context, query ScanQuery, options ReadOpti
 	}
 	page := decodePage(response)
 	page.Checksum, page.SinceChecksum = response.Checksum, response.SinceChecksum
-	if err := cursors.addPage(&page, tenant, len(response.ResumeKey) == 0); err != nil {
-		return Page{}, err
-	}
-	if len(response.ResumeKey) > 0 {
-		page.NextPageToken = pageToken{timestamp: page.Timestamp, tenant: tenant, position: cursors.encodePosition(response.ResumeKey)}.encode(digest)
+	if len(response.ResumeKey) == 0 {
+		page.Cursor = cursors.encodeCursor(tenant)
+	} else {
+		page.NextPageToken = pageToken{timestamp: page.Timestamp, tenant: tenant, position: cursors.encodePosition(response.ResumeKey, page.Timestamp)}.encode(digest)
 	}
 	return page, nil
 }
@@ -221,7 +220,7 @@ func (t *Tenant) scanRange(ctx context.Context, view readView, query *ScanQuery,
 		request.Reverse, request.KeysOnly = query.IsReverse, query.IsKeysOnly
 		// The consumer may already have applied an earlier scan from this cursor, and so have a key that was absent at since.
 		request.WithAllDeletes = query.Cursor != ""
-		return db.sendRequest(ctx, request)
+		return view.cursors.sendScan(request, func(request *wire.Request) *wire.Response { return db.sendRequest(ctx, request) })
 	}
 	scanNextShard := func(ctx context.Context, view readView, keys keyRange) *wire.Response {
 		if query.IsReverse {

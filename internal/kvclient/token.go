@@ -21,7 +21,8 @@ const (
 	tokenVersion       = 1
 	tokenHeaderBytes   = 1 + 8 + 8
 	tokenChecksumBytes = 8
-	maxTokenLength     = 2 * maxBoundBytes
+	// MaxTokenLength admits a cursor, or the page token of its scan, for about 15,000 shards.
+	MaxTokenLength = 1 << 20
 )
 
 var tokenEncoding = base64.RawURLEncoding.Strict()
@@ -59,8 +60,8 @@ func (p pageToken) encode(query queryDigest) string {
 var errTokenMismatch = wire.InvalidArgumentf("page_token is damaged or belongs to a query with other parameters")
 
 func decodePageToken(text string, query queryDigest) (pageToken, error) {
-	if len(text) > maxTokenLength {
-		return pageToken{}, wire.InvalidArgumentf("page_token has %d bytes; the limit is %d", len(text), maxTokenLength)
+	if len(text) > MaxTokenLength {
+		return pageToken{}, wire.InvalidArgumentf("page_token has %d bytes; the limit is %d", len(text), MaxTokenLength)
 	}
 	data, err := tokenEncoding.DecodeString(text)
 	if err != nil || len(data) < tokenHeaderBytes+tokenChecksumBytes {

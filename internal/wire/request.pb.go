@@ -434,9 +434,11 @@ type Request struct {
 	OmitOtherNodes bool  `protobuf:"varint,171,opt,name=omit_other_nodes,json=omitOtherNodes,proto3" json:"omit_other_nodes,omitempty"`
 	Poll           *Poll `protobuf:"bytes,400,opt,name=poll,proto3" json:"poll,omitempty"`
 	// A scan or poll that has this returns new evidence. It is refused unless the shard's history includes this one (W3).
-	Evidence      *Evidence `protobuf:"bytes,401,opt,name=evidence,proto3" json:"evidence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Evidence *Evidence `protobuf:"bytes,401,opt,name=evidence,proto3" json:"evidence,omitempty"`
+	// A timestamp read makes an idle shard log no watermark.
+	IgnoresWatermark bool `protobuf:"varint,402,opt,name=ignores_watermark,json=ignoresWatermark,proto3" json:"ignores_watermark,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
@@ -796,6 +798,13 @@ func (x *Request) GetEvidence() *Evidence {
 		return x.Evidence
 	}
 	return nil
+}
+
+func (x *Request) GetIgnoresWatermark() bool {
+	if x != nil {
+		return x.IgnoresWatermark
+	}
+	return false
 }
 
 // TransactionStep is a condition and a write on one key. Keys are distinct within a transaction.
@@ -1846,7 +1855,7 @@ var File_internal_wire_request_proto protoreflect.FileDescriptor
 
 const file_internal_wire_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/request.proto\x12\x16driftproof.internal.v1\x1a\x19internal/wire/shard.proto\x1a\x1binternal/wire/version.proto\"\xd8\r\n" +
+	"\x1binternal/wire/request.proto\x12\x16driftproof.internal.v1\x1a\x19internal/wire/shard.proto\x1a\x1binternal/wire/version.proto\"\x86\x0e\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12?\n" +
 	"\toperation\x18\x02 \x01(\x0e2!.driftproof.internal.v1.OperationR\toperation\x12\x19\n" +
@@ -1903,7 +1912,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\ahold_ms\x18\x84\x01 \x01(\rR\x06holdMs\x12)\n" +
 	"\x10omit_other_nodes\x18\xab\x01 \x01(\bR\x0eomitOtherNodes\x121\n" +
 	"\x04poll\x18\x90\x03 \x01(\v2\x1c.driftproof.internal.v1.PollR\x04poll\x12=\n" +
-	"\bevidence\x18\x91\x03 \x01(\v2 .driftproof.internal.v1.EvidenceR\bevidenceJ\x04\b\x1b\x10\x1cJ\x04\b!\x10\"\"\xea\x01\n" +
+	"\bevidence\x18\x91\x03 \x01(\v2 .driftproof.internal.v1.EvidenceR\bevidence\x12,\n" +
+	"\x11ignores_watermark\x18\x92\x03 \x01(\bR\x10ignoresWatermarkJ\x04\b\x1b\x10\x1cJ\x04\b!\x10\"\"\xea\x01\n" +
 	"\x0fTransactionStep\x12?\n" +
 	"\toperation\x18\x01 \x01(\x0e2!.driftproof.internal.v1.OperationR\toperation\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +

@@ -180,7 +180,7 @@ func (d *delivery) attemptAt(ctx context.Context, address string) (response *wir
 func (d *delivery) evaluateResponse(response *wire.Response) bool {
 	switch response.Code {
 	case wire.Code_CODE_OK, wire.Code_CODE_KEY_NOT_FOUND:
-		if d.request.At == 0 && d.request.Operation != wire.Operation_OPERATION_CONTROL {
+		if d.request.At == 0 && d.request.Operation != wire.Operation_OPERATION_CONTROL && response.Poll == nil {
 			d.router.clock.observe(hlc.Timestamp(response.Timestamp), d.router.runtime.Now)
 		}
 		return true

@@ -23,6 +23,7 @@ const pollPageBytes = 1 << 20
 // findUnresolvedTimestamp returns the lowest timestamp at which a version may still be applied although the high-water mark has passed it.
 func (l *leadership) findUnresolvedTimestamp() (timestamp hlc.Timestamp, exists bool) {
 	for _, p := range l.proposals {
+		// safeguard: W1-below-pending-write
 		if len(p.writes) > 0 {
 			return hlc.Timestamp(p.writes[0].mutation.Timestamp), true
 		}

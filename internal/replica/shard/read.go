@@ -212,7 +212,7 @@ func (r *Replica) startRead(read Read) {
 	fence := r.fences[call.tenant()]
 	if call.Request.Operation == wire.Operation_OPERATION_POLL {
 		fence = nil // A poll returns the versions below the fence, and then reports it. On an idle shard it causes no watermark entry.
-	} else {
+	} else if !call.Request.IgnoresWatermark {
 		r.cleanup.isWatched = r.cleanup.isWatched || call.Request.At != 0 || call.Request.Operation != wire.Operation_OPERATION_GET
 	}
 	switch operation := call.Request.Operation; {

@@ -59,6 +59,8 @@ func (t *tenant) visitObservations(visit func(*key, observation)) {
 			t.visitScanPage(r, visit)
 		case history.KindHistory:
 			t.visitHistoryPage(r, visit)
+		case history.KindWatch:
+			t.visitWatchEvents(r, visit)
 		case history.KindMultiGet:
 			for _, item := range r.Items {
 				visit(t.findKey(item.Key), observeItem(r, r.Timestamp, item))
@@ -156,6 +158,8 @@ func findMalformation(r *history.Record) string {
 			return "a get returned a value without a version"
 		}
 	case r.Kind == history.KindMultiGet:
+	case r.Kind == history.KindWatch:
+		return findWatchMalformation(r)
 	case r.Kind == history.KindScan:
 		items := listAscendingItems(r)
 		for i, item := range items {

@@ -18,6 +18,7 @@ const (
 	// TimestampOrder means that write timestamps rise on each shard and in each session.
 	TimestampOrder
 	// ExactReads means that a read at T shows exactly the writes at or below T, or is refused below the watermark.
+	// A watch delivers each of them once and in order before it resolves T.
 	ExactReads
 	// Cleanup means that cleanup and tenant deletion remove nothing that a permitted read could see.
 	Cleanup

@@ -3,6 +3,7 @@ package checker
 import (
 	"slices"
 
+	"github.com/driftproof/driftproof/internal/base/hlc"
 	"github.com/driftproof/driftproof/internal/testing/history"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -18,7 +19,7 @@ type tenant struct {
 	// predecessor had the same name before, and successor afterwards.
 	predecessor, successor *tenant
 
-	// reads holds the served reads that are well formed.
+	// reads holds the served reads and watches that are well formed.
 	reads      []*history.Record
 	keysByName map[string]*key
 	// keys holds the written keys in bytewise order.
@@ -68,9 +69,13 @@ func (t *tenant) checkAll(snapshots *snapshotIndex) {
 	}
 	t.completions = slices.Clone(newTimeline(completions))
 
+	t.checkWatches(snapshots)
+
 	for _, r := range t.records {
 		if !r.Kind.IsWrite() && !r.Kind.IsRead() && r.Kind != history.KindCreateSnapshot {
-			checkReportedTimestamps(r, t.options, &t.results)
+			if r.Kind != history.KindWatch || r.Timestamp != hlc.Max {
+				checkReportedTimestamps(r, t.options, &t.results)
+			}
 			continue
 		}
 		switch {
@@ -98,7 +103,7 @@ func (t *tenant) indexKeys() (hasUnknownWrites bool) {
 			k := t.findKey(r.Key)
 			t.keysByName[r.Key] = k
 			k.writes = append(k.writes, &write{Record: r})
-		case r.Kind.IsRead() && r.IsServed():
+		case (r.Kind.IsRead() || r.Kind == history.KindWatch) && r.IsServed():
 			if message := findMalformation(r); message != "" {
 				t.results.violate(ExactReads, message, r)
 			} else {

@@ -76,12 +76,12 @@ func (t *tenant) checkRefusalBelowWatermark(r *history.Record, snapshots *snapsh
 	if r.Kind == history.KindHistory && r.Before != 0 {
 		at = min(at, r.Before-1)
 	}
-	if r.Kind == history.KindScan && r.Since != 0 {
+	if (r.Kind == history.KindScan || r.Kind == history.KindWatch) && r.Since != 0 {
 		at = min(r.Since, cmp.Or(r.At, r.Since))
 	}
 	highest := t.computeHighestWatermark(r.Returned)
 	// An exact snapshot permits no later timestamp, so the read's own needs its own permission. It keeps no deletes for a cursor.
-	acceptsExact := (r.Kind != history.KindScan || !r.HasCursor) && (r.Kind != history.KindCreateSnapshot || r.IsExact) &&
+	acceptsExact := r.Kind != history.KindWatch && (r.Kind != history.KindScan || !r.HasCursor) && (r.Kind != history.KindCreateSnapshot || r.IsExact) &&
 		(r.At == 0 || r.At >= highest || snapshots.findHolder(r, t, r.At, true, t.options) != nil)
 	if t.results.check(ExactReads, at < highest) {
 		t.results.violate(Cleanup, fmt.Sprintf("timestamp %d was refused, but retention %s and the safe point keep the watermark at or below %d",

@@ -67,6 +67,9 @@ func (c *codec) codeRecord(r *Record) {
 		}
 		c.codeDetail(r.Detail)
 	}
+	if r.Kind == KindWatch {
+		codeDelta(c, &r.Since, c.base)
+	}
 	if r.Kind == KindUsage {
 		codeInteger(c, &r.Usage.KeyCount)
 		codeInteger(c, &r.Usage.KeyBytes)

@@ -44,13 +44,16 @@ const (
 	KindUsage
 	// KindMultiGet is Tenant, At, After -> Timestamp, Items. It has an item for each key, whose Timestamp is zero for an absent one.
 	KindMultiGet
+	// KindWatch is what one resolved event completes: Tenant, Key, End, Since -> Timestamp, Items. The items are the events above Since,
+	// by key and then in order of arrival. If Since is zero, they are an initial scan.
+	KindWatch
 )
 
 var kindNames = [...]string{
 	KindPut: "put", KindDelete: "delete", KindGet: "get", KindScan: "scan", KindHistory: "history",
 	KindCreateTenant: "create_tenant", KindResolveTenant: "resolve_tenant", KindDeleteTenant: "delete_tenant",
 	KindCreateSnapshot: "create_snapshot", KindDeleteSnapshot: "delete_snapshot", KindWatermark: "watermark", KindUsage: "usage",
-	KindMultiGet: "multi_get",
+	KindMultiGet: "multi_get", KindWatch: "watch",
 }
 
 // IsValid reports whether k is one of the declared kinds.
@@ -133,7 +136,7 @@ type Detail struct {
 	End string
 	// HasCursor marks a scan whose Since is that of a cursor. Files do not store it.
 	HasCursor bool
-	// Since, if not zero, limits a scan to the net changes above it. Files do not store it.
+	// Since, if not zero, limits a scan to the net changes above it. Files store it only for a watch.
 	Since hlc.Timestamp
 	// Before is the oldest timestamp on the previous history page, or zero on the first.
 	Before hlc.Timestamp

@@ -53,6 +53,8 @@ func (m *rebuildMonitor) excusePermittedLosses(records []*history.Record) []*his
 				return m.mayRefuseReads && r.Timestamp == span.floor
 			case r.Code == wire.Code_CODE_BELOW_WATERMARK:
 				return m.mayRefuseReads && r.Returned > span.replacedAt && getOldestTimestamp(r) < span.floor
+			case r.Kind == history.KindWatch:
+				return m.mayLoseWrites && span.completeUntil < r.Timestamp && r.Since < span.floor
 			default:
 				// A history ends at the floor.
 				if m.mayRefuseReads && r.Kind == history.KindHistory && r.IsServed() && r.Timestamp >= span.floor {
@@ -75,7 +77,7 @@ func (s rebuiltSpan) overlapsRecord(r *history.Record) bool {
 }
 
 func getOldestTimestamp(r *history.Record) hlc.Timestamp {
-	if r.Kind == history.KindScan && r.Since != 0 {
+	if (r.Kind == history.KindScan || r.Kind == history.KindWatch) && r.Since != 0 {
 		return r.Since
 	}
 	return r.At

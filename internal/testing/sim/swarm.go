@@ -62,6 +62,8 @@ type swarm struct {
 	// heldTimestamps holds the timestamp of every exact snapshot.
 	heldTimestamps []hlc.Timestamp
 	faults         faultState
+	// watchCount counts the running watches.
+	watchCount int
 }
 
 // RunSeed runs a random cluster, workload and fault mix. trace may be nil.

@@ -1,0 +1,169 @@
+package kvclient
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"sync"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/base/hlc"
+	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/base/task"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// A watch holds at most one response for each part. Those of small polls share smallPollBudget, and at most maxPageCount are pages.
+const (
+	smallPollBudget   = 8 << 20
+	minSmallPollBytes = 1 << 10
+	maxPageCount      = 4
+	// pollTaskBytes is the memory of a poll's task.
+	pollTaskBytes                  = 8 << 10
+	minPollBackoff, maxPollBackoff = 10 * time.Millisecond, time.Second
+)
+
+// pollResult is the outcome of one poll.
+type pollResult struct {
+	part     *watchPart
+	plan     pollPlan
+	response *wire.Response
+	duration time.Duration
+	// release, unless it is nil, frees the response's memory.
+	release func()
+}
+
+// resultQueue passes results from the polls' tasks to the watcher's.
+type resultQueue struct {
+	mutex   sync.Mutex
+	results []pollResult
+	// arrival is nil unless the watcher waits.
+	arrival task.Signal
+}
+
+func (q *resultQueue) add(result pollResult) {
+	q.mutex.Lock()
+	arrival := q.arrival
+	q.results, q.arrival = append(q.results, result), nil
+	q.mutex.Unlock()
+	if arrival != nil {
+		arrival.Set()
+	}
+}
+
+// take returns all results. If there is none, it first waits for one or until ctx is done. It reuses spare.
+func (q *resultQueue) take(ctx context.Context, runtime task.Runtime, spare []pollResult) (results []pollResult) {
+	q.mutex.Lock()
+	if len(q.results) == 0 {
+		arrival := runtime.NewSignal()
+		q.arrival = arrival
+		q.mutex.Unlock()
+		_ = arrival.Wait(ctx) // The caller checks its contexts.
+		q.mutex.Lock()
+	}
+	results, q.results, q.arrival = q.results, spare[:0], nil
+	q.mutex.Unlock()
+	return results
+}
+
+// pollDelay precedes a poll. The zero value is none.
+type pollDelay struct {
+	duration time.Duration
+	// isAligned ends the delay at a multiple of duration, so that the polls of all parts share their frames.
+	isAligned bool
+}
+
+func (w *watcher) makeRequest(part *watchPart, plan pollPlan) *wire.Request {
+	polled := &part.segments[plan.segmentIndex]
+	request := requestPool.Get().(*wire.Request)
+	request.Operation, request.TenantId, request.Key = wire.Operation_OPERATION_POLL, uint64(polled.span.Start.Tenant()), polled.span.Start.UserKey()
+	// A deposed leader's answer is exact too, and stops at its ceiling.
+	request.Since, request.At, request.Evidence, request.AllowLease = uint64(polled.timestamp), uint64(plan.until), polled.getEvidence(), true
+	request.Poll, request.EndKey = &wire.Poll{IsInitialScan: plan.isInitialScan}, getUserEnd(polled.span)
+	if !polled.isInCatalog() {
+		request.KeysOnly = w.query.IsKeysOnly
+		if w.position.tenant == allTenants {
+			request.Poll.SpansTenants, request.EndKey = true, polled.span.End
+		}
+	}
+	if !plan.isPage {
+		request.Poll.MaxBytes = uint32(min(max(smallPollBudget/w.pollCount, minSmallPollBytes), wire.MaxPollBytes))
+		if plan.until == 0 {
+			request.Poll.WaitMs = uint32(w.query.ProgressInterval.Milliseconds())
+		}
+	}
+	return request
+}
+
+// startPoll sends the next poll of part, or queues the part for a page.
+func (w *watcher) startPoll(ctx context.Context, part *watchPart, delay pollDelay) {
+	plan, runtime := part.planPoll(), w.session.db.runtime
+	if plan.isPage {
+		if w.pageCount == maxPageCount {
+			w.awaitingPage = append(w.awaitingPage, part)
+			return
+		}
+		w.pageCount++
+	}
+	w.pollCount++
+	request := w.makeRequest(part, plan)
+	ctx, part.cancelPoll = runtime.WithTimeout(ctx, delay.duration+time.Duration(request.Poll.WaitMs)*time.Millisecond+wire.DefaultTimeout)
+	w.tasks.Go(func() {
+		if delay.isAligned { // The request sees a cancellation.
+			_ = runtime.WaitForTick(ctx, delay.duration)
+		} else if delay.duration > 0 {
+			_ = runtime.Sleep(ctx, delay.duration)
+		}
+		result, sentAt := pollResult{part: part, plan: plan}, runtime.Now()
+		result.response, result.release = w.sendPoll(ctx, request)
+		result.duration = runtime.Now().Sub(sentAt)
+		w.results.add(result)
+	})
+}
+
+// sendPoll runs on the poll's task.
+func (w *watcher) sendPoll(ctx context.Context, request *wire.Request) (response *wire.Response, release func()) {
+	reserve := w.consumer.Reserve
+	if reserve == nil {
+		return w.session.db.routeRequest(ctx, request), nil
+	}
+	releaseTask, err := reserve(pollTaskBytes)
+	if err != nil {
+		return wire.ErrorResponse(err), nil
+	}
+	defer releaseTask()
+	if response = w.session.db.routeRequest(ctx, request); len(response.Items) == 0 {
+		return response, nil
+	}
+	byteCount := 0
+	for _, item := range response.Items {
+		byteCount += item.MeasureMemory()
+	}
+	if release, err = reserve(int64(byteCount)); err != nil {
+		return wire.ErrorResponse(err), nil
+	}
+	return response, release
+}
+
+// appendEvents appends the events of a poll's items.
+func appendEvents(events []Event, items []*wire.Item) ([]Event, error) {
+	for _, item := range items {
+		event := Event{Type: EventPut, TenantID: keyspace.TenantID(item.TenantId), Key: item.Key, Value: item.Value, Timestamp: hlc.Timestamp(item.Timestamp)}
+		if item.Deleted {
+			event.Type, event.Value = EventDelete, nil
+		}
+		if event.TenantID == keyspace.CatalogTenant {
+			var tenant wire.Tenant
+			id, isIndexKey := bytes.CutPrefix(item.Key, []byte(keyspace.TenantIndexPrefix))
+			if err := tenant.UnmarshalVT(item.Value); err != nil || !isIndexKey || len(id) != 8 {
+				return events, wire.Errorf(wire.Code_CODE_OUTCOME_UNKNOWN, "the catalog's key %q at timestamp %d is not a tenant's record", item.Key, item.Timestamp)
+			}
+			event = Event{Type: EventTenantCreated, TenantID: keyspace.TenantID(binary.BigEndian.Uint64(id)), TenantName: tenant.Name, Timestamp: event.Timestamp}
+			if item.Deleted {
+				event.Type = EventTenantDeleted
+			}
+		}
+		events = append(events, event)
+	}
+	return events, nil
+}

@@ -1,0 +1,374 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftproof/driftproof/internal/base/hlc"
+	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/kvclient"
+	"github.com/driftproof/driftproof/internal/testing/history"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// These scenarios require progress. The checker judges the events.
+
+func (w *Watch) listEvents(types ...kvclient.EventType) []kvclient.Event {
+	return slices.DeleteFunc(slices.Clone(w.Events), func(event kvclient.Event) bool { return !slices.Contains(types, event.Type) })
+}
+
+func (w *Watch) countChanges() int { return len(w.listEvents(kvclient.EventPut, kvclient.EventDelete)) }
+
+func (w *Watch) waitUntilResolved(timestamp hlc.Timestamp) {
+	w.client.cluster.WaitUntil("the watch resolves a timestamp", func() bool { return w.GetResolved() >= timestamp && !w.recorder.NeedsScan })
+}
+
+// catchUp runs the watch until it has resolved timestamp.
+func (w *Watch) catchUp(timestamp hlc.Timestamp) {
+	c := w.client.cluster
+	c.WaitUntil("the watch catches up", func() bool {
+		err := w.Run(time.Second)
+		require.Equal(c, wire.Code_CODE_UNAVAILABLE, wire.CodeOf(err), "a valid cursor was refused: %v", err)
+		return w.GetResolved() >= timestamp && !w.recorder.NeedsScan
+	})
+}
+
+func newStartedWatch(c *Cluster, tenant kvclient.TenantInfo, query kvclient.WatchQuery) (watch *Watch, stop func() error) {
+	watch = c.NewClient().NewWatch(tenant, query)
+	stop = watch.Start()
+	watch.waitUntilResolved(1)
+	return watch, stop
+}
+
+func TestWatchContinuesAcrossChangesOfItsShards(t *testing.T) {
+	for name, transition := range map[string]func(c *Cluster, client *Client, tenant kvclient.TenantInfo){
+		"same_leader": func(*Cluster, *Client, kvclient.TenantInfo) {},
+		"failover":    func(c *Cluster, _ *Client, _ kvclient.TenantInfo) { c.Nodes[0].Kill() },
+		"isolation":   func(c *Cluster, _ *Client, _ kvclient.TenantInfo) { c.Partition(c.Nodes[0]); c.Sleep(3 * time.Second) },
+		"transfer": func(c *Cluster, client *Client, tenant kvclient.TenantInfo) {
+			client.MustLead(tenant.ID, "key", c.Nodes[1])
+		},
+		"power_loss": func(c *Cluster, _ *Client, _ kvclient.TenantInfo) { restartAfterPowerLoss(c); c.WaitUntilSettled() },
+		"split":      func(_ *Cluster, client *Client, tenant kvclient.TenantInfo) { client.MustSplit(tenant.ID, "boundary") },
+		"merge": func(_ *Cluster, client *Client, tenant kvclient.TenantInfo) {
+			client.MustMerge(tenant.ID, "key", "slow")
+		},
+		"snapshot": func(c *Cluster, client *Client, tenant kvclient.TenantInfo) {
+			c.Nodes[2].WipeDisk()
+			c.Nodes[2].Start()
+			c.WaitUntilSettled()
+			client.MustLead(tenant.ID, "key", c.Nodes[2])
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, Config{Retention: 40 * time.Second}, func(c *Cluster) {
+				client, tenant := splitBetweenSkewedLeaders(c)
+				running, stop := newStartedWatch(c, tenant, kvclient.WatchQuery{})
+				resumed := c.NewClient().NewWatch(tenant, kvclient.WatchQuery{})
+				resumed.catchUp(1)
+				resumed.catchUp(client.MustPut(tenant, "slow").Timestamp)
+				transition(c, client, tenant)
+				var last hlc.Timestamp
+				for _, key := range []string{"key", "slow", "a", "key"} {
+					last = max(last, c.NewClient().MustPut(tenant, key).Timestamp)
+				}
+				resumed.catchUp(last)
+				running.waitUntilResolved(last)
+				require.NoError(c, stop())
+				require.Equal(c, []int{5, 5}, []int{running.countChanges(), resumed.countChanges()}, "the watches have lost or repeated events")
+			})
+		})
+	}
+}
+
+func TestWriteAfterTheFirstResolvedEventIsDeliveredFromASlowShard(t *testing.T) {
+	runScenario(t, slowMaintenanceConfig, func(c *Cluster) {
+		_, tenant := splitBetweenSkewedLeaders(c)
+		watch, stop := newStartedWatch(c, tenant, kvclient.WatchQuery{})
+		write := c.NewClient().MustPut(tenant, "slow")
+		c.Sleep(20 * time.Millisecond)
+		require.Equal(c, 1, watch.countChanges(), "the event has waited for a timer")
+		watch.waitUntilResolved(write.Timestamp)
+		require.NoError(c, stop())
+	})
+}
+
+func TestWatchResolvesNothingAboveAPendingWrite(t *testing.T) {
+	runScenario(t, slowMaintenanceConfig, func(c *Cluster) {
+		client, tenant, _ := createTenantWithKey(c)
+		watch, stop := newStartedWatch(c, tenant, kvclient.WatchQuery{ProgressInterval: 50 * time.Millisecond})
+		stallAllDisks(c, shortStall)
+		var later *Watch
+		c.Go(func() {
+			c.Sleep(shortStall / 4)
+			later = c.NewClient().NewWatch(tenant, kvclient.WatchQuery{Since: c.Now().Timestamp(), WithInitialScan: true})
+			_ = later.Run(time.Second) // It ends by its duration.
+		})
+		watch.waitUntilResolved(client.MustPut(tenant, "pending").Timestamp)
+		require.NoError(c, stop())
+		c.Sleep(2 * time.Second)
+		require.Equal(c, 2, later.countChanges(), "the initial scan has missed a pending write")
+	})
+}
+
+// The successor's clock is slow, so only the floor keeps its write above the resolved timestamp.
+func TestResolvedTimestampRaisesTheHighWaterMark(t *testing.T) {
+	runScenario(t, slowMaintenanceConfig, func(c *Cluster) {
+		client, tenant, leader := createTenantWithKey(c)
+		skewClocks(c, leader)
+		watch, stop := newStartedWatch(c, tenant, kvclient.WatchQuery{ProgressInterval: 50 * time.Millisecond})
+		c.Sleep(2 * time.Second)
+		client.MustLead(tenant.ID, "key", listOthers(c, leader)[0])
+		write := c.NewClient().MustPut(tenant, "key")
+		c.Sleep(2 * time.Second)
+		require.NoError(c, stop(), "a resolved timestamp was not kept")
+		require.Equal(c, 1, watch.countChanges(), "a resolved timestamp was not kept")
+		require.Greater(c, watch.GetResolved(), write.Timestamp)
+	})
+}
+
+func TestWatchStartsAtTheWatermarkAndNotBelow(t *testing.T) {
+	runScenario(t, Config{}, func(c *Cluster) {
+		client, tenant, _ := createTenantWithKey(c)
+		exact := client.CreateExactSnapshot(tenant, time.Minute, 0)
+		client.MustPut(tenant, "key")
+		deletion := client.Write(tenant, "key", Write{IsDelete: true})
+		held := client.CreateSnapshot(tenant, time.Minute, deletion.Timestamp-1)
+		c.WaitUntil("the watermark is just below the delete", func() bool { return client.ReadWatermark(tenant).Timestamp == held.Timestamp })
+		c.Sleep(2 * time.Second)
+		watch := client.NewWatch(tenant, kvclient.WatchQuery{Since: held.Timestamp})
+		watch.catchUp(deletion.Timestamp)
+		require.Len(c, watch.listEvents(kvclient.EventDelete), 1)
+		for _, since := range []hlc.Timestamp{held.Timestamp - 1, exact.Timestamp} {
+			refused := client.NewWatch(tenant, kvclient.WatchQuery{Since: since})
+			require.Equal(c, wire.Code_CODE_BELOW_WATERMARK, wire.CodeOf(refused.Run(time.Second)), "a watch started below the watermark")
+			require.Empty(c, refused.Events)
+		}
+		mustRelease(client, held)
+		mustRelease(client, exact)
+	})
+}
+
+func TestSlowConsumerAdvancesWithinOneKeyAndDelaysNoWrite(t *testing.T) {
+	const versionCount, valueBytes = 40, 100 << 10
+	runScenario(t, Config{Retention: time.Minute, SegmentBytes: 4 << 20}, func(c *Cluster) {
+		client, tenant, _ := createTenantWithKey(c)
+		watch, stop := newStartedWatch(c, tenant, kvclient.WatchQuery{ProgressInterval: 50 * time.Millisecond})
+		isBlocked := true
+		watch.AfterDelivery = func() { c.WaitUntil("the consumer continues", func() bool { return !isBlocked }) }
+		client.MustPut(tenant, "a")
+		for range versionCount {
+			require.True(c, client.Write(tenant, "key", Write{PaddingBytes: valueBytes}).IsServed())
+		}
+		last := client.MustPut(tenant, "z")
+		isBlocked = false
+		require.NoError(c, stop())
+		// Each run ends with its first page.
+		changeCount := watch.countChanges()
+		watch.AfterDelivery = func() {
+			if c.Sleep(20 * time.Millisecond); watch.countChanges() > changeCount+1 {
+				changeCount = watch.countChanges()
+				c.Sleep(time.Second)
+			}
+		}
+		runCount := 0
+		for ; watch.GetResolved() < last.Timestamp; runCount++ {
+			require.Less(c, runCount, 12, "the cursor does not advance within a key")
+			_ = watch.Run(700 * time.Millisecond) // It ends by its duration.
+		}
+		require.GreaterOrEqual(c, runCount, versionCount*valueBytes>>20)
+		require.Equal(c, versionCount+2, watch.countChanges())
+	})
+}
+
+func TestWatchDeliversChangesThatLeaveTheLeadersMemory(t *testing.T) {
+	runScenario(t, Config{Retention: 20 * time.Second, SegmentBytes: 4 << 20}, func(c *Cluster) {
+		client := c.NewClient()
+		tenant := client.MustCreateTenant(groupedNamePrefix)
+		watch, stop := newStartedWatch(c, tenant, kvclient.WatchQuery{})
+		client.Write(tenant, "large/", Write{PaddingBytes: 2 * wire.MaxPollBytes})
+		var items []AtomicItem
+		for index := range 50 {
+			items = append(items, AtomicItem{Key: fmt.Sprint("group/", index), Write: Write{PaddingBytes: 30 << 10}})
+		}
+		require.True(c, client.WriteAtomic(tenant, 0, items[:5]...).IsServed())
+		watch.waitUntilResolved(client.WriteAtomic(tenant, 0, items...).Timestamp)
+		require.NoError(c, stop())
+		require.Equal(c, 56, watch.countChanges(), "a change that was not in memory is lost")
+	})
+}
+
+func TestWatchEndsWithItsTenantAndShowsNoSuccessor(t *testing.T) {
+	runScenario(t, slowMaintenanceConfig, func(c *Cluster) {
+		client, tenant := splitBetweenSkewedLeaders(c)
+		byName := kvclient.TenantInfo{Name: tenant.Name}
+		all, stopAll := newStartedWatch(c, kvclient.TenantInfo{}, kvclient.WatchQuery{})
+		running, stop := newStartedWatch(c, byName, kvclient.WatchQuery{})
+		resumed := c.NewClient().NewWatch(byName, kvclient.WatchQuery{})
+		resumed.catchUp(1)
+		since := c.NewClient().NewWatch(byName, kvclient.WatchQuery{Since: resumed.GetResolved()})
+		client.MustPut(tenant, "slow")
+		client.Write(tenant, "key", Write{Condition: wire.Condition_CONDITION_ABSENT, IdempotencyID: c.NewIdempotencyID()}) // It stores only a retry record.
+		deletion := client.DeleteTenant(tenant)
+		successor := client.MustCreateTenant(tenant.Name)
+		all.waitUntilResolved(client.MustPut(successor, "key").Timestamp)
+		require.NoError(c, resumed.Run(time.Minute))
+		require.NoError(c, since.Run(time.Minute))
+		require.NoError(c, stop())
+		require.NoError(c, stopAll())
+		for _, watch := range []*Watch{running, resumed, since} {
+			last := watch.Events[len(watch.Events)-1]
+			require.Equal(c, []any{kvclient.EventTenantDeleted, tenant.ID, 1}, []any{last.Type, last.TenantID, watch.countChanges()})
+		}
+		require.Equal(c, 2, all.countChanges())
+		require.Equal(c, []kvclient.Event{
+			{Type: kvclient.EventTenantDeleted, TenantID: tenant.ID, Timestamp: deletion.Timestamp},
+			{Type: kvclient.EventTenantCreated, TenantID: successor.ID, TenantName: tenant.Name, Timestamp: successor.CreatedAt},
+		}, all.listEvents(kvclient.EventTenantCreated, kvclient.EventTenantDeleted))
+		err := client.openTenant(successor).Watch(t.Context(), resumed.Query, kvclient.Consumer{})
+		require.Equal(c, wire.Code_CODE_HISTORY_CHANGED, wire.CodeOf(err))
+	})
+}
+
+func TestPartitionsDivideAnInitialScanOfAllTenants(t *testing.T) {
+	runScenario(t, Config{ShardCount: 4, Retention: 20 * time.Second}, func(c *Cluster) {
+		client := c.NewClient()
+		var tenants []kvclient.TenantInfo
+		for index := range 9 {
+			tenants = append(tenants, client.MustCreateTenant(fmt.Sprint("tenant-", index)))
+			client.MustPut(tenants[index], "key")
+			client.MustPut(tenants[index], "key")
+		}
+		client.DeleteTenant(tenants[8])
+		c.Sleep(3 * time.Second)
+		var cursor string
+		require.Error(c, client.session.Watch(t.Context(), kvclient.WatchQuery{WithInitialScan: true}, kvclient.Consumer{Deliver: func(events []kvclient.Event) error {
+			cursor = events[0].Cursor
+			return errNoResponse
+		}}))
+		cursors, err := kvclient.PartitionCursor(cursor, 3)
+		require.NoError(c, err)
+		require.Len(c, cursors, 3)
+		for _, tenant := range tenants[:8] {
+			client.MustPut(tenant, "later")
+		}
+		counts := map[keyspace.TenantID]int{}
+		for _, cursor := range cursors {
+			watch := client.NewWatch(kvclient.TenantInfo{}, kvclient.WatchQuery{Cursor: cursor})
+			watch.recorder.NeedsScan, watch.recorder.Add = true, func(*history.Record) {} // The history has no form for a partition.
+			watch.catchUp(client.session.Timestamp())
+			require.Len(c, watch.listEvents(kvclient.EventTenantCreated), 8)
+			require.Positive(c, watch.countChanges())
+			for _, event := range watch.listEvents(kvclient.EventPut) {
+				counts[event.TenantID]++
+			}
+		}
+		require.Equal(c, map[keyspace.TenantID]int{1: 2, 2: 2, 3: 2, 4: 2, 5: 2, 6: 2, 7: 2, 8: 2}, counts)
+	})
+}
+
+func TestHoldKeepsACursorBeyondTheRetentionAndFollowsIt(t *testing.T) {
+	runScenario(t, Config{}, func(c *Cluster) {
+		client, tenant, _ := createTenantWithKey(c)
+		unheld := c.NewClient().NewWatch(tenant, kvclient.WatchQuery{})
+		unheld.catchUp(1)
+		held, stop := newStartedWatch(c, tenant, kvclient.WatchQuery{Hold: 16 * time.Second})
+		first := client.MustPut(tenant, "key")
+		c.WaitUntil("the hold moves", func() bool { return client.ReadWatermark(tenant).Timestamp > first.Timestamp })
+		require.NoError(c, stop())
+		client.MustPut(tenant, "key")
+		last := client.MustPut(tenant, "key")
+		c.Sleep(15 * time.Second)
+		require.Equal(c, wire.Code_CODE_BELOW_WATERMARK, wire.CodeOf(unheld.Run(time.Second)))
+		held.catchUp(last.Timestamp)
+		require.Equal(c, 3, held.countChanges())
+		snapshots, err := client.session.ListSnapshots(t.Context())
+		require.NoError(c, err)
+		require.Len(c, snapshots, 1, "a resumed watch has left its earlier snapshot")
+	})
+}
+
+func TestWatchOfIdleShardsCausesNoRaftEntry(t *testing.T) {
+	runScenario(t, Config{ShardCount: 8}, func(c *Cluster) {
+		c.NewClient().MustCreateTenant("a")
+		c.Sleep(20 * time.Second)
+		listAppliedIndexes := func() (indexes []uint64) {
+			shards, err := c.Nodes[0].instance.components.Engine.LoadShards()
+			require.NoError(c, err)
+			for _, shard := range shards[1:] { // The catalog logs its safe point.
+				indexes = append(indexes, shard.State.AppliedIndex)
+			}
+			return indexes
+		}
+		before := listAppliedIndexes()
+		require.Len(c, before, 8)
+		watch, stop := newStartedWatch(c, kvclient.TenantInfo{}, kvclient.WatchQuery{})
+		for range 200 {
+			c.Sleep(100 * time.Millisecond)
+			require.Less(c, c.Now().Timestamp().Sub(watch.GetResolved()), 1400*time.Millisecond)
+		}
+		require.NoError(c, stop())
+		require.Equal(c, before, listAppliedIndexes(), "a poll has caused an entry")
+	})
+}
+
+func TestScansAndWatchesContinueEachOthersCursors(t *testing.T) {
+	runScenario(t, slowMaintenanceConfig, func(c *Cluster) {
+		client, tenant := splitBetweenSkewedLeaders(c)
+		read := Read{Cursor: new(string), PageSize: 1}
+		client.MustPut(tenant, "slow")
+		scanned := client.Scan(tenant, "", "", read)[0]
+		watch := client.NewWatch(tenant, kvclient.WatchQuery{Cursor: *read.Cursor})
+		watch.recorder.Resolved = scanned.Timestamp
+		watch.catchUp(c.NewClient().MustPut(tenant, "slow").Timestamp)
+		require.Equal(c, 1, watch.countChanges())
+		client.MustMerge(tenant.ID, "key", "slow")
+		client.MustPut(tenant, "tail")
+		pages := client.Scan(tenant, "", "", Read{Cursor: &watch.Query.Cursor, Since: watch.GetResolved()})
+		require.Len(c, pages[len(pages)-1].Items, 1, "%s", pages[len(pages)-1])
+	})
+}
+
+// A scan at an old timestamp gives a cursor of the successor's lineage that is below the deposed leader's ceiling.
+func TestDeposedLeaderRefusesNoCursorOfItsSuccessor(t *testing.T) {
+	runScenario(t, slowMaintenanceConfig, func(c *Cluster) {
+		client, tenant, leader := createTenantWithKey(c)
+		descriptor, _ := c.Locate(tenant.ID, "key")
+		request := &wire.Request{
+			Operation: wire.Operation_OPERATION_POLL, TenantId: uint64(tenant.ID), ShardId: descriptor.ShardId, TimeoutMs: 300, AllowLease: true,
+			Since: uint64(tenant.CreatedAt), At: uint64(tenant.CreatedAt), Poll: &wire.Poll{}, Evidence: &wire.Evidence{},
+		}
+		resume := leader.freeze()
+		c.Partition(leader)
+		client.MustPut(tenant, "key")
+		request.Evidence = client.Do(request.CloneVT()).Evidence
+		require.NotZero(c, request.Evidence.GetLineageId())
+		resume()
+		response, err := clientCaller{client}.Call(t.Context(), leader.address, request)
+		require.NoError(c, err)
+		require.NotEqual(c, wire.Code_CODE_HISTORY_CHANGED, response.Code, "a deposed leader has refused a valid cursor")
+	})
+}
+
+func TestRebuildEndsACursor(t *testing.T) {
+	runScenario(t, Config{NodeCount: 6, Retention: time.Minute}, func(c *Cluster) {
+		c.monitor.rebuilds.mayRefuseReads = true
+		client, tenant, leader := createTenantWithKey(c)
+		watch := client.NewWatch(tenant, kvclient.WatchQuery{})
+		watch.catchUp(1)
+		descriptor, _ := c.Locate(tenant.ID, "key")
+		lost := c.listFollowers(descriptor, leader)
+		for _, node := range lost {
+			node.WipeDisk()
+		}
+		c.WaitUntil("the shard is rebuilt", func() bool {
+			_, err := client.Rebuild(true, lost...)
+			return err == nil
+		})
+		require.Equal(c, wire.Code_CODE_BELOW_WATERMARK, wire.CodeOf(watch.Run(time.Minute)))
+	})
+}
