@@ -40,6 +40,7 @@ type parcelBenchmark struct {
 	probeCount            int
 	probeDuration         time.Duration
 	peerDelayMilliseconds int64
+	watchRoundCount       int
 	session               *loadSession
 }
 
@@ -67,6 +68,7 @@ func newParcelCommand() *cobra.Command {
 	flags.DurationVar(&b.probeDuration, "probe-duration", 8*time.Second, "measured time of a short run")
 	flags.DurationVar(&b.spec.ClockOffset, "clock-offset", 300*time.Millisecond, "clocks are spread from minus to plus this")
 	flags.Int64Var(&b.peerDelayMilliseconds, "peer-delay-ms", 1, "half the round trip between two nodes")
+	flags.IntVar(&b.watchRoundCount, "watch-rounds", 0, "with --rate: pairs of runs without watches, and with one of each tenant and one of all")
 	return command
 }
 
@@ -97,6 +99,9 @@ func (b *parcelBenchmark) run(ctx context.Context) error {
 		return err
 	}
 	defer b.session.close()
+	if b.watchRoundCount > 0 {
+		return b.compareWatches(ctx)
+	}
 	rate, runCount := b.spec.Rate, 1
 	if rate == 0 {
 		if rate, err = b.screenRates(ctx); err != nil {
@@ -144,11 +149,10 @@ func (b *parcelBenchmark) screenRates(ctx context.Context) (float64, error) {
 }
 
 // runAtRate prints the result that it returns.
-func (b *parcelBenchmark) runAtRate(ctx context.Context, rate float64, warmup, duration time.Duration) (*runResult, error) {
+func (b *parcelBenchmark) runAtRate(ctx context.Context, rate float64, warmup, duration time.Duration, observers ...observer) (*runResult, error) {
 	spec := b.spec
 	spec.Rate, spec.Warmup, spec.Duration = math.Ceil(rate), warmup, duration
 	var storage storageSamples
-	var observers []observer
 	if b.isFullLength(duration) {
 		observers = append(observers, func(ctx context.Context) (err error) {
 			storage, err = sampleStorage(ctx, b.session.target, duration)

@@ -34,7 +34,7 @@ var (
 	ErrConditionFailed = newSentinel(wire.Code_CODE_CONDITION_FAILED, "condition failed")
 	// ErrBelowWatermark means that garbage collection has passed the read timestamp.
 	ErrBelowWatermark = newSentinel(wire.Code_CODE_BELOW_WATERMARK, "timestamp is below the watermark")
-	// ErrHistoryChanged means that a scan's Cursor is from before a rollback, or from another tenant of that name. Start again without it.
+	// ErrHistoryChanged means that a Cursor is from before a rollback, or from another tenant of that name. Start again without it.
 	ErrHistoryChanged = newSentinel(wire.Code_CODE_HISTORY_CHANGED, "history has changed")
 	// ErrLimitExceeded means that the call would exceed a limit on the number of snapshots or tokens, or puts a key
 	// in a group above [MaxGroupBytes]. A retry fails until some are removed.

@@ -11,31 +11,41 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/driftproof/driftproof/internal/base/durable"
+	"github.com/driftproof/driftproof/internal/kvclient"
 )
 
 // maxCursorFileBytes is above the length of any cursor.
-const maxCursorFileBytes = 1 << 20
+const maxCursorFileBytes = 2 * kvclient.MaxTokenLength
 
 // cursorFile keeps a consumer's cursor between runs of a command.
 type cursorFile struct {
 	path string
 	// cursor is empty if the file did not exist.
 	cursor string
-	// next replaces the file. It is created first, so that an unusable directory fails the command before any output.
-	next *os.File
 }
 
-// openCursorFile reads the file at path, if it exists. The caller calls close.
+// openCursorFile reads the file at path, if it exists. It also tries the directory, so that an unusable one fails the command before any output.
 func openCursorFile(path string) (*cursorFile, error) {
+	if path == "" || path == "-" {
+		return nil, fmt.Errorf("--cursor-file is %q, expected a path", path)
+	}
 	cursor, err := readCursor(path)
 	if err != nil {
 		return nil, fmt.Errorf("--cursor-file: %w", err)
 	}
-	next, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*.partial")
+	file := &cursorFile{path: path, cursor: cursor}
+	next, err := file.createReplacement()
+	if err == nil {
+		err = errors.Join(next.Close(), os.Remove(next.Name()))
+	}
 	if err != nil {
 		return nil, fmt.Errorf("--cursor-file: %w", err)
 	}
-	return &cursorFile{path: path, cursor: cursor, next: next}, nil
+	return file, nil
+}
+
+func (f *cursorFile) createReplacement() (*os.File, error) {
+	return os.CreateTemp(filepath.Dir(f.path), filepath.Base(f.path)+".*.partial")
 }
 
 func readCursor(path string) (string, error) {
@@ -48,16 +58,21 @@ func readCursor(path string) (string, error) {
 	defer file.Close()
 	content, err := io.ReadAll(io.LimitReader(file, maxCursorFileBytes))
 	if err == nil && len(content) == 0 {
-		err = fmt.Errorf("%q is empty; delete it to start with a scan of all keys", path)
+		err = fmt.Errorf("%q is empty; delete it to start again", path)
 	}
 	return string(content), err
 }
 
 // saveCursor replaces the file atomically and durably.
 func (f *cursorFile) saveCursor(cursor string) error {
-	_, err := f.next.WriteString(cursor + "\n")
-	if err = errors.Join(err, f.next.Sync(), f.next.Close()); err == nil {
-		err = os.Rename(f.next.Name(), f.path)
+	next, err := f.createReplacement()
+	if err != nil {
+		return fmt.Errorf("--cursor-file: %w", err)
+	}
+	defer os.Remove(next.Name()) // After the rename it has no effect.
+	_, err = next.WriteString(cursor + "\n")
+	if err = errors.Join(err, next.Sync(), next.Close()); err == nil {
+		err = os.Rename(next.Name(), f.path)
 	}
 	if err == nil {
 		err = durable.SyncDirectory(vfs.Default, filepath.Dir(f.path))
@@ -66,10 +81,4 @@ func (f *cursorFile) saveCursor(cursor string) error {
 		return fmt.Errorf("--cursor-file: %w", err)
 	}
 	return nil
-}
-
-// close removes the replacement. After saveCursor both of its calls fail without effect.
-func (f *cursorFile) close() {
-	_ = f.next.Close()
-	_ = os.Remove(f.next.Name())
 }

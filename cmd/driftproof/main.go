@@ -53,6 +53,7 @@ func newRootCommand() *cobra.Command {
 		newWriteAtomicCommand(),
 		newScanCommand(),
 		newHistoryCommand(),
+		newWatchCommand(),
 		newTenantCommand(),
 		newSnapshotCommand(),
 		newExportCommand(),

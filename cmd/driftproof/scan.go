@@ -103,14 +103,10 @@ func (f *pageFlags) printScan(command *cobra.Command, format itemFormat, query c
 
 // printChanges advances the cursor in the file at path only after it has printed all pages.
 func (f *pageFlags) printChanges(command *cobra.Command, format itemFormat, query client.ScanQuery, path string) error {
-	if path == "" || path == "-" {
-		return fmt.Errorf("--cursor-file is %q, expected a path", path)
-	}
 	file, err := openCursorFile(path)
 	if err != nil {
 		return err
 	}
-	defer file.close()
 	query.WithCursor, query.Cursor = true, file.cursor
 	cursor, err := f.printScan(command, addOperationColumn(format), query)
 	if err != nil {

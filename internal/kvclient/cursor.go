@@ -18,8 +18,12 @@ import (
 //	format (1 byte) | digest of the query (8) | hold ID (varint) | segments
 const cursorFormat = 2
 
-// MaxPartitionCount bounds the count of PartitionCursor.
-const MaxPartitionCount = 1024
+const (
+	// maxPartitionCount bounds the count of PartitionCursor.
+	maxPartitionCount = 1024
+	// maxSharedBytes is far above the catalog's segments, of which each partition gets a copy.
+	maxSharedBytes = 2 << 10
+)
 
 // cursorChecksumSeed is the same for all queries, because PartitionCursor has only the cursor.
 var cursorChecksumSeed = digestQuery("cursor", "")
@@ -65,6 +69,12 @@ func decodeCursor(text string) (c cursor, err error) {
 	return c, nil
 }
 
+// PeekCursorTenant returns the tenant that a cursor claims to continue, or 0. The query that takes the cursor verifies it.
+func PeekCursorTenant(text string) keyspace.TenantID {
+	c, _ := decodeCursor(text)
+	return c.tenant
+}
+
 // decodeCursorOf is decodeCursor for a query of keys in the tenant with tenantName, or of all tenants if that is empty.
 func decodeCursorOf(text, tenantName string, keys keyRange) (cursor, error) {
 	c, err := decodeCursor(text)
@@ -92,8 +102,8 @@ func listWatchedSpans(tenant keyspace.TenantID, keys keyRange) keyspace.SpanSet 
 // PartitionCursor divides a cursor into at most count, each with about the same number of shards, and so of requests.
 // Each key belongs to one of them. All have the creations and deletions of tenants, if the cursor has those.
 func PartitionCursor(text string, count int) (cursors []string, err error) {
-	if count < 1 || count > MaxPartitionCount {
-		return nil, wire.InvalidArgumentf("count is %d, expected 1 to %d", count, MaxPartitionCount)
+	if count < 1 || count > maxPartitionCount {
+		return nil, wire.InvalidArgumentf("count is %d, expected 1 to %d", count, maxPartitionCount)
 	}
 	whole, err := decodeCursor(text)
 	if err != nil {
@@ -104,6 +114,9 @@ func PartitionCursor(text string, count int) (cursors []string, err error) {
 		sharedCount++
 	}
 	shared, divided := whole.segments[:sharedCount], whole.segments[sharedCount:]
+	if len(shared.appendEncoded(nil, 0)) > maxSharedBytes {
+		return nil, errDamagedCursor
+	}
 	count = max(min(count, len(divided)), 1)
 	for index := range count {
 		own := divided[index*len(divided)/count : (index+1)*len(divided)/count]

@@ -40,8 +40,10 @@ func FuzzDecodeCursor(f *testing.F) {
 			repeated, err := decodeCursor(decoded.encode())
 			require.NoError(t, err)
 			require.Equal(t, decoded, repeated)
-			_, err = PartitionCursor(text, 2)
-			require.NoError(t, err)
+			if cursors, err := PartitionCursor(text, 2); err == nil {
+				_, err = decodeCursor(cursors[0])
+				require.NoError(t, err)
+			}
 		}
 	})
 }

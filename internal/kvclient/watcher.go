@@ -1,6 +1,7 @@
 package kvclient
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -245,7 +246,7 @@ func (w *watcher) addResolved(ctx context.Context, now time.Time) (err error) {
 		}
 	}
 	if lowest == hlc.Max { // Only the deletion remains.
-		lowest = w.resolved
+		lowest = cmp.Or(w.resolved, position.segments.getLowestTimestamp())
 	}
 	if w.hold != nil {
 		position.holdID, err = w.hold.advance(ctx, position.segments.getLowestTimestamp(), now)

@@ -56,8 +56,21 @@ func sendResponse(stream grpc.ServerStream, memory *callMemory, response any) er
 		return err
 	}
 	memory.releaseExcess(int64(buffers.Len()))
-	pool := closingPool{freed: make(chan struct{})}
 	defer memory.watchDownload()()
+	return sendBuffers(stream, buffers)
+}
+
+// sendAndWait is sendResponse for a message whose caller accounts for it.
+func sendAndWait(stream grpc.ServerStream, message any) error {
+	buffers, err := wire.Codec{}.Marshal(message)
+	if err != nil {
+		return err
+	}
+	return sendBuffers(stream, buffers)
+}
+
+func sendBuffers(stream grpc.ServerStream, buffers mem.BufferSlice) error {
+	pool := closingPool{freed: make(chan struct{})}
 	if err := stream.SendMsg(append(buffers, mem.NewBuffer(&emptyPooledData, pool))); err != nil {
 		return err
 	}
@@ -80,16 +93,19 @@ func admitStream(config *Config, description grpc.StreamDesc) grpc.StreamHandler
 		if err := memory.reserveBase(memory.baseBytes + windowBytes); err != nil {
 			return convertToGRPCError(err)
 		}
-		return description.Handler(service, admittedStream{stream, config, memory, &description})
+		return description.Handler(service, admittedStream{stream, kvclient.WithReservation(stream.Context(), memory), config, memory, &description})
 	}
 }
 
 type admittedStream struct {
 	grpc.ServerStream
+	ctx         context.Context
 	config      *Config
 	memory      *callMemory
 	description *grpc.StreamDesc
 }
+
+func (s admittedStream) Context() context.Context { return s.ctx }
 
 func (s admittedStream) RecvMsg(request any) error {
 	err := receiveRequest(s.Context(), s.config, s.memory, request, s.description)

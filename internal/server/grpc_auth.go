@@ -52,6 +52,9 @@ var methodAccess = map[string]auth.Access{
 	pb.Driftproof_ListUsage_FullMethodName:      auth.AccessReadAll,
 	pb.Driftproof_ListTenants_FullMethodName:    auth.AccessReadAll,
 	pb.Driftproof_GetStatus_FullMethodName:      auth.AccessMonitor,
+
+	pb.Driftproof_Watch_FullMethodName:           auth.AccessAuthenticated, // authorizeWatch checks its request.
+	pb.Driftproof_PartitionCursor_FullMethodName: auth.AccessAuthenticated,
 }
 
 func findMethodAccess(method string) auth.Access {

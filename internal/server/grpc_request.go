@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
+	pb "github.com/driftproof/driftproof/api/driftproof/v1"
 	"github.com/driftproof/driftproof/internal/admission"
 	"github.com/driftproof/driftproof/internal/kvclient"
 	"github.com/driftproof/driftproof/internal/security/auth"
@@ -63,7 +64,9 @@ func receiveRequest(ctx context.Context, config *Config, memory *callMemory, req
 	}
 	length := int64(binary.BigEndian.Uint32(header[1:]))
 	maxLength := int64(wire.MaxMessageBytes)
-	if stream != nil {
+	if _, isWatch := request.(*pb.WatchRequest); isWatch {
+		maxLength = maxWatchRequestBytes
+	} else if stream != nil {
 		maxLength = admission.SmallBytes
 	}
 	if length > maxLength {

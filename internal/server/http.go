@@ -121,6 +121,13 @@ func (h *httpHandler) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 	case route.handler != nil:
 		route.handler.ServeHTTP(writer, request)
 		return
+	case route.isWatch:
+		memory := newCallMemory(h.config.Account, connection, auth.GetPrincipal(request.Context()), variables.tenant, admission.OpenStreams)
+		defer memory.release()
+		if err = h.streamWatch(writer, request, route, variables, memory); err == nil {
+			return
+		}
+		result = convertToHTTPError(err)
 	default:
 		// The results stay in memory until the client has read them.
 		memory := newCallMemory(h.config.Account, connection, auth.GetPrincipal(request.Context()), variables.tenant, admission.Requests)

@@ -41,6 +41,8 @@ type route struct {
 	decode func(*input) operation
 	// serveLocally needs no cluster. It must check the input's error before it acts.
 	serveLocally func(*input) (response, error)
+	// isWatch selects streamWatch.
+	isWatch bool
 	// handler serves the raw request.
 	handler http.Handler
 }
@@ -60,6 +62,9 @@ func listAPIRoutes(config *Config) []route {
 		{method: "POST", pattern: tenant + "/multi-get", access: auth.AccessRead, decode: decodeMultiGet, parameters: read, maxBodyBytes: maxBatchBodyBytes},
 		{method: "POST", pattern: tenant + "/write-batch", access: auth.AccessWrite, decode: decodeWriteBatch, parameters: pinned, headers: batchHeaders, maxBodyBytes: maxBatchBodyBytes},
 		{method: "POST", pattern: tenant + "/write-atomic", access: auth.AccessWrite, decode: decodeWriteAtomic, parameters: pinned, headers: batchHeaders, maxBodyBytes: maxAtomicBodyBytes},
+		{method: "POST", pattern: tenant + "/watch", access: auth.AccessRead, isWatch: true, parameters: pinned, maxBodyBytes: maxWatchRequestBytes},
+		{method: "POST", pattern: "/v1/watch", access: auth.AccessReadAll, isWatch: true, maxBodyBytes: maxWatchRequestBytes},
+		{method: "POST", pattern: "/v1/watch/partitions", access: auth.AccessAuthenticated, serveLocally: servePartitionCursor, maxBodyBytes: maxWatchRequestBytes},
 		{method: "POST", pattern: "/v1/tenants", decode: decodeCreateTenant, maxBodyBytes: maxDocumentBytes},
 		{method: "GET", pattern: "/v1/tenants", access: auth.AccessReadAll, decode: decodeListTenants, parameters: []string{"at"}},
 		{method: "GET", pattern: tenant, access: auth.AccessRead, decode: decodeGetTenant, parameters: pinned},

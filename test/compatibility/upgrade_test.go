@@ -1,6 +1,8 @@
 package compatibility
 
 import (
+	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"path/filepath"
@@ -9,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftproof/driftproof/client"
 	"github.com/driftproof/driftproof/internal/base/clusterversion"
 	"github.com/driftproof/driftproof/internal/server/apijson"
 	"github.com/driftproof/driftproof/internal/tools/localcluster"
@@ -63,8 +66,12 @@ func checkRollingUpgrade(t *testing.T, predecessor, successor string) {
 	u.restartInTurn(successor, last)
 	u.requireVersion(oldVersion)
 
+	if oldVersion < uint32(clusterversion.Extended) {
+		require.ErrorContains(t, u.watchLoad(), "need cluster version 4")
+	}
 	require.NoError(t, u.runUpgradeCommand())
 	u.requireVersion(newVersion)
+	require.NoError(t, u.watchLoad(), "a leader from before the upgrade starts a lineage")
 	load.WaitForPuts(t, putsPerStep)
 	added, err := cluster.AddNodeWithBinary(t.Context(), successor)
 	require.NoError(t, err)
@@ -127,4 +134,19 @@ func (u *rollingUpgrade) requirePredecessorRefused(version uint32, nodes ...*loc
 		requireDirectoryRefused(u.t, node, u.predecessor, fmt.Sprint("the cluster has been upgraded to version ", version))
 		u.restartInTurn(u.successor, node)
 	}
+}
+
+// watchLoad returns nil once a watch has delivered a put.
+func (u *rollingUpgrade) watchLoad() error {
+	ctx, cancel := context.WithTimeout(u.t.Context(), harness.WaitTimeout)
+	defer cancel()
+	store, err := client.Connect(ctx, u.cluster.Endpoints())
+	require.NoError(u.t, err)
+	defer store.Close()
+	for event, err := range store.Watch(ctx, client.WatchQuery{StartTimeout: harness.WaitTimeout}) {
+		if err != nil || event.Type == client.EventPut {
+			return err
+		}
+	}
+	return errors.New("the watch has ended")
 }

@@ -90,6 +90,69 @@ func (Consistency) EnumDescriptor() ([]byte, []int) {
 	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{0}
 }
 
+type EventType int32
+
+const (
+	EventType_EVENT_TYPE_UNSPECIFIED EventType = 0
+	// tenant_id, key, value, timestamp.
+	EventType_EVENT_TYPE_PUT EventType = 1
+	// tenant_id, key, timestamp.
+	EventType_EVENT_TYPE_DELETE EventType = 2
+	// cursor, and a timestamp that all later events are above. That is 0 until an initial scan is complete.
+	EventType_EVENT_TYPE_RESOLVED EventType = 3
+	// tenant_id, tenant_name, timestamp.
+	EventType_EVENT_TYPE_TENANT_CREATED EventType = 4
+	// tenant_id, and a timestamp above all of that tenant's writes.
+	EventType_EVENT_TYPE_TENANT_DELETED EventType = 5
+)
+
+// Enum value maps for EventType.
+var (
+	EventType_name = map[int32]string{
+		0: "EVENT_TYPE_UNSPECIFIED",
+		1: "EVENT_TYPE_PUT",
+		2: "EVENT_TYPE_DELETE",
+		3: "EVENT_TYPE_RESOLVED",
+		4: "EVENT_TYPE_TENANT_CREATED",
+		5: "EVENT_TYPE_TENANT_DELETED",
+	}
+	EventType_value = map[string]int32{
+		"EVENT_TYPE_UNSPECIFIED":    0,
+		"EVENT_TYPE_PUT":            1,
+		"EVENT_TYPE_DELETE":         2,
+		"EVENT_TYPE_RESOLVED":       3,
+		"EVENT_TYPE_TENANT_CREATED": 4,
+		"EVENT_TYPE_TENANT_DELETED": 5,
+	}
+)
+
+func (x EventType) Enum() *EventType {
+	p := new(EventType)
+	*p = x
+	return p
+}
+
+func (x EventType) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (EventType) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_driftproof_v1_driftproof_proto_enumTypes[1].Descriptor()
+}
+
+func (EventType) Type() protoreflect.EnumType {
+	return &file_api_driftproof_v1_driftproof_proto_enumTypes[1]
+}
+
+func (x EventType) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use EventType.Descriptor instead.
+func (EventType) EnumDescriptor() ([]byte, []int) {
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{1}
+}
+
 // Tenant is one incarnation of a name.
 type Tenant struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2443,6 +2506,405 @@ func (x *HistoryResponse) GetCompleteSince() uint64 {
 	return 0
 }
 
+// The watch covers key, or else the keys that satisfy all of prefix, start and end.
+type WatchRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Tenant   string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	TenantId uint64                 `protobuf:"varint,2,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	After    uint64                 `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`
+	// Watches all keys of all tenants, with their creations and deletions. It excludes tenant and needs the role read-all.
+	AllTenants bool   `protobuf:"varint,4,opt,name=all_tenants,json=allTenants,proto3" json:"all_tenants,omitempty"`
+	Key        []byte `protobuf:"bytes,5,opt,name=key,proto3,oneof" json:"key,omitempty"`
+	Prefix     []byte `protobuf:"bytes,6,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Start      []byte `protobuf:"bytes,7,opt,name=start,proto3" json:"start,omitempty"`
+	End        []byte `protobuf:"bytes,8,opt,name=end,proto3" json:"end,omitempty"`
+	// Starts above this timestamp, in the tenant that had the name then. Unset for the present.
+	Since *uint64 `protobuf:"varint,9,opt,name=since,proto3,oneof" json:"since,omitempty"`
+	// Continues after the resolved event or the scan that returned it. It excludes since and initial_scan.
+	Cursor *string `protobuf:"bytes,10,opt,name=cursor,proto3,oneof" json:"cursor,omitempty"`
+	// First sends a put for each value at the start.
+	InitialScan bool `protobuf:"varint,11,opt,name=initial_scan,json=initialScan,proto3" json:"initial_scan,omitempty"`
+	KeysOnly    bool `protobuf:"varint,12,opt,name=keys_only,json=keysOnly,proto3" json:"keys_only,omitempty"`
+	// The next three are durations such as "50ms". This is the longest that an event waits for others: 2ms, or 50ms for all tenants.
+	MaxDelay *string `protobuf:"bytes,13,opt,name=max_delay,json=maxDelay,proto3,oneof" json:"max_delay,omitempty"`
+	// How often the resolved timestamp of idle keys advances: 1s.
+	ProgressInterval *string `protobuf:"bytes,14,opt,name=progress_interval,json=progressInterval,proto3,oneof" json:"progress_interval,omitempty"`
+	// Keeps a snapshot behind the watch, so that its recent cursors stay valid for this long after it ends.
+	Hold          *string `protobuf:"bytes,15,opt,name=hold,proto3,oneof" json:"hold,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchRequest) Reset() {
+	*x = WatchRequest{}
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchRequest) ProtoMessage() {}
+
+func (x *WatchRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
+func (*WatchRequest) Descriptor() ([]byte, []int) {
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *WatchRequest) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *WatchRequest) GetTenantId() uint64 {
+	if x != nil {
+		return x.TenantId
+	}
+	return 0
+}
+
+func (x *WatchRequest) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *WatchRequest) GetAllTenants() bool {
+	if x != nil {
+		return x.AllTenants
+	}
+	return false
+}
+
+func (x *WatchRequest) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *WatchRequest) GetPrefix() []byte {
+	if x != nil {
+		return x.Prefix
+	}
+	return nil
+}
+
+func (x *WatchRequest) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *WatchRequest) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *WatchRequest) GetSince() uint64 {
+	if x != nil && x.Since != nil {
+		return *x.Since
+	}
+	return 0
+}
+
+func (x *WatchRequest) GetCursor() string {
+	if x != nil && x.Cursor != nil {
+		return *x.Cursor
+	}
+	return ""
+}
+
+func (x *WatchRequest) GetInitialScan() bool {
+	if x != nil {
+		return x.InitialScan
+	}
+	return false
+}
+
+func (x *WatchRequest) GetKeysOnly() bool {
+	if x != nil {
+		return x.KeysOnly
+	}
+	return false
+}
+
+func (x *WatchRequest) GetMaxDelay() string {
+	if x != nil && x.MaxDelay != nil {
+		return *x.MaxDelay
+	}
+	return ""
+}
+
+func (x *WatchRequest) GetProgressInterval() string {
+	if x != nil && x.ProgressInterval != nil {
+		return *x.ProgressInterval
+	}
+	return ""
+}
+
+func (x *WatchRequest) GetHold() string {
+	if x != nil && x.Hold != nil {
+		return *x.Hold
+	}
+	return ""
+}
+
+type Event struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Type          EventType              `protobuf:"varint,1,opt,name=type,proto3,enum=driftproof.v1.EventType" json:"type,omitempty"`
+	TenantId      uint64                 `protobuf:"varint,2,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	Key           []byte                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	Value         []byte                 `protobuf:"bytes,4,opt,name=value,proto3" json:"value,omitempty"`
+	Timestamp     uint64                 `protobuf:"varint,5,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Cursor        string                 `protobuf:"bytes,6,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	TenantName    string                 `protobuf:"bytes,7,opt,name=tenant_name,json=tenantName,proto3" json:"tenant_name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Event) Reset() {
+	*x = Event{}
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Event) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Event) ProtoMessage() {}
+
+func (x *Event) ProtoReflect() protoreflect.Message {
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Event.ProtoReflect.Descriptor instead.
+func (*Event) Descriptor() ([]byte, []int) {
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *Event) GetType() EventType {
+	if x != nil {
+		return x.Type
+	}
+	return EventType_EVENT_TYPE_UNSPECIFIED
+}
+
+func (x *Event) GetTenantId() uint64 {
+	if x != nil {
+		return x.TenantId
+	}
+	return 0
+}
+
+func (x *Event) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Event) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *Event) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *Event) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *Event) GetTenantName() string {
+	if x != nil {
+		return x.TenantName
+	}
+	return ""
+}
+
+type WatchResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first event of a watch is EVENT_TYPE_RESOLVED.
+	Events        []*Event `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchResponse) Reset() {
+	*x = WatchResponse{}
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchResponse) ProtoMessage() {}
+
+func (x *WatchResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
+func (*WatchResponse) Descriptor() ([]byte, []int) {
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *WatchResponse) GetEvents() []*Event {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
+type PartitionCursorRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Cursor string                 `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// 1 to 1,024.
+	Count         uint32 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PartitionCursorRequest) Reset() {
+	*x = PartitionCursorRequest{}
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PartitionCursorRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PartitionCursorRequest) ProtoMessage() {}
+
+func (x *PartitionCursorRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PartitionCursorRequest.ProtoReflect.Descriptor instead.
+func (*PartitionCursorRequest) Descriptor() ([]byte, []int) {
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *PartitionCursorRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *PartitionCursorRequest) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+type PartitionCursorResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Fewer than count if the cursor has fewer shards.
+	Cursors       []string `protobuf:"bytes,1,rep,name=cursors,proto3" json:"cursors,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PartitionCursorResponse) Reset() {
+	*x = PartitionCursorResponse{}
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PartitionCursorResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PartitionCursorResponse) ProtoMessage() {}
+
+func (x *PartitionCursorResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PartitionCursorResponse.ProtoReflect.Descriptor instead.
+func (*PartitionCursorResponse) Descriptor() ([]byte, []int) {
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *PartitionCursorResponse) GetCursors() []string {
+	if x != nil {
+		return x.Cursors
+	}
+	return nil
+}
+
 type Snapshot struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -2460,7 +2922,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[31]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2472,7 +2934,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[31]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2485,7 +2947,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{31}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Snapshot) GetId() uint64 {
@@ -2543,7 +3005,7 @@ type CreateSnapshotRequest struct {
 
 func (x *CreateSnapshotRequest) Reset() {
 	*x = CreateSnapshotRequest{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[32]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2555,7 +3017,7 @@ func (x *CreateSnapshotRequest) String() string {
 func (*CreateSnapshotRequest) ProtoMessage() {}
 
 func (x *CreateSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[32]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2568,7 +3030,7 @@ func (x *CreateSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*CreateSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{32}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *CreateSnapshotRequest) GetTenant() string {
@@ -2625,7 +3087,7 @@ type DeleteSnapshotRequest struct {
 
 func (x *DeleteSnapshotRequest) Reset() {
 	*x = DeleteSnapshotRequest{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[33]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2637,7 +3099,7 @@ func (x *DeleteSnapshotRequest) String() string {
 func (*DeleteSnapshotRequest) ProtoMessage() {}
 
 func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[33]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2650,7 +3112,7 @@ func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{33}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *DeleteSnapshotRequest) GetTenant() string {
@@ -2682,7 +3144,7 @@ type DeleteSnapshotResponse struct {
 
 func (x *DeleteSnapshotResponse) Reset() {
 	*x = DeleteSnapshotResponse{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[34]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2694,7 +3156,7 @@ func (x *DeleteSnapshotResponse) String() string {
 func (*DeleteSnapshotResponse) ProtoMessage() {}
 
 func (x *DeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[34]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2707,7 +3169,7 @@ func (x *DeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{34}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{39}
 }
 
 type ListSnapshotsRequest struct {
@@ -2721,7 +3183,7 @@ type ListSnapshotsRequest struct {
 
 func (x *ListSnapshotsRequest) Reset() {
 	*x = ListSnapshotsRequest{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[35]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2733,7 +3195,7 @@ func (x *ListSnapshotsRequest) String() string {
 func (*ListSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[35]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2746,7 +3208,7 @@ func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{35}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListSnapshotsRequest) GetTenant() string {
@@ -2772,7 +3234,7 @@ type ListSnapshotsResponse struct {
 
 func (x *ListSnapshotsResponse) Reset() {
 	*x = ListSnapshotsResponse{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[36]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2784,7 +3246,7 @@ func (x *ListSnapshotsResponse) String() string {
 func (*ListSnapshotsResponse) ProtoMessage() {}
 
 func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[36]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2797,7 +3259,7 @@ func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{36}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListSnapshotsResponse) GetSnapshots() []*Snapshot {
@@ -2817,7 +3279,7 @@ type GetWatermarkRequest struct {
 
 func (x *GetWatermarkRequest) Reset() {
 	*x = GetWatermarkRequest{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[37]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2829,7 +3291,7 @@ func (x *GetWatermarkRequest) String() string {
 func (*GetWatermarkRequest) ProtoMessage() {}
 
 func (x *GetWatermarkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[37]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2842,7 +3304,7 @@ func (x *GetWatermarkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWatermarkRequest.ProtoReflect.Descriptor instead.
 func (*GetWatermarkRequest) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{37}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *GetWatermarkRequest) GetTenant() string {
@@ -2871,7 +3333,7 @@ type GetWatermarkResponse struct {
 
 func (x *GetWatermarkResponse) Reset() {
 	*x = GetWatermarkResponse{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[38]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2883,7 +3345,7 @@ func (x *GetWatermarkResponse) String() string {
 func (*GetWatermarkResponse) ProtoMessage() {}
 
 func (x *GetWatermarkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[38]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2896,7 +3358,7 @@ func (x *GetWatermarkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWatermarkResponse.ProtoReflect.Descriptor instead.
 func (*GetWatermarkResponse) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{38}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GetWatermarkResponse) GetWatermark() uint64 {
@@ -2924,7 +3386,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[39]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2936,7 +3398,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[39]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2949,7 +3411,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{39}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *LocateRequest) GetTenant() string {
@@ -2985,7 +3447,7 @@ type LocateResponse struct {
 
 func (x *LocateResponse) Reset() {
 	*x = LocateResponse{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[40]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2997,7 +3459,7 @@ func (x *LocateResponse) String() string {
 func (*LocateResponse) ProtoMessage() {}
 
 func (x *LocateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[40]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3010,7 +3472,7 @@ func (x *LocateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateResponse.ProtoReflect.Descriptor instead.
 func (*LocateResponse) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{40}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *LocateResponse) GetShardId() uint64 {
@@ -3044,7 +3506,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[41]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3056,7 +3518,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[41]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3069,7 +3531,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{41}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *RevokeTokenRequest) GetId() uint64 {
@@ -3089,7 +3551,7 @@ type RevokeTokenResponse struct {
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[42]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3101,7 +3563,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[42]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3114,7 +3576,7 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{42}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *RevokeTokenResponse) GetUnconfirmedNodes() []*RevokeTokenResponse_UnconfirmedNode {
@@ -3132,7 +3594,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[43]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3144,7 +3606,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[43]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3157,7 +3619,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{43}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{48}
 }
 
 type Node struct {
@@ -3192,7 +3654,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[44]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3204,7 +3666,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[44]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3217,7 +3679,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{44}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Node) GetId() uint64 {
@@ -3363,7 +3825,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[45]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3375,7 +3837,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[45]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3388,7 +3850,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{45}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *GetStatusResponse) GetNodes() []*Node {
@@ -3505,7 +3967,7 @@ type RecoveryWait struct {
 
 func (x *RecoveryWait) Reset() {
 	*x = RecoveryWait{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[46]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3517,7 +3979,7 @@ func (x *RecoveryWait) String() string {
 func (*RecoveryWait) ProtoMessage() {}
 
 func (x *RecoveryWait) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[46]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3530,7 +3992,7 @@ func (x *RecoveryWait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryWait.ProtoReflect.Descriptor instead.
 func (*RecoveryWait) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{46}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *RecoveryWait) GetNodeId() uint64 {
@@ -3579,7 +4041,7 @@ type RevokeTokenResponse_UnconfirmedNode struct {
 
 func (x *RevokeTokenResponse_UnconfirmedNode) Reset() {
 	*x = RevokeTokenResponse_UnconfirmedNode{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[47]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3591,7 +4053,7 @@ func (x *RevokeTokenResponse_UnconfirmedNode) String() string {
 func (*RevokeTokenResponse_UnconfirmedNode) ProtoMessage() {}
 
 func (x *RevokeTokenResponse_UnconfirmedNode) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[47]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3604,7 +4066,7 @@ func (x *RevokeTokenResponse_UnconfirmedNode) ProtoReflect() protoreflect.Messag
 
 // Deprecated: Use RevokeTokenResponse_UnconfirmedNode.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse_UnconfirmedNode) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{42, 0}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{47, 0}
 }
 
 func (x *RevokeTokenResponse_UnconfirmedNode) GetId() uint64 {
@@ -3831,7 +4293,48 @@ const file_api_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12,\n" +
 	"\x05items\x18\x02 \x03(\v2\x16.driftproof.v1.VersionR\x05items\x12&\n" +
 	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\x12%\n" +
-	"\x0ecomplete_since\x18\x04 \x01(\x04R\rcompleteSince\"\x8a\x01\n" +
+	"\x0ecomplete_since\x18\x04 \x01(\x04R\rcompleteSince\"\x80\x04\n" +
+	"\fWatchRequest\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1b\n" +
+	"\ttenant_id\x18\x02 \x01(\x04R\btenantId\x12\x14\n" +
+	"\x05after\x18\x03 \x01(\x04R\x05after\x12\x1f\n" +
+	"\vall_tenants\x18\x04 \x01(\bR\n" +
+	"allTenants\x12\x15\n" +
+	"\x03key\x18\x05 \x01(\fH\x00R\x03key\x88\x01\x01\x12\x16\n" +
+	"\x06prefix\x18\x06 \x01(\fR\x06prefix\x12\x14\n" +
+	"\x05start\x18\a \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\b \x01(\fR\x03end\x12\x19\n" +
+	"\x05since\x18\t \x01(\x04H\x01R\x05since\x88\x01\x01\x12\x1b\n" +
+	"\x06cursor\x18\n" +
+	" \x01(\tH\x02R\x06cursor\x88\x01\x01\x12!\n" +
+	"\finitial_scan\x18\v \x01(\bR\vinitialScan\x12\x1b\n" +
+	"\tkeys_only\x18\f \x01(\bR\bkeysOnly\x12 \n" +
+	"\tmax_delay\x18\r \x01(\tH\x03R\bmaxDelay\x88\x01\x01\x120\n" +
+	"\x11progress_interval\x18\x0e \x01(\tH\x04R\x10progressInterval\x88\x01\x01\x12\x17\n" +
+	"\x04hold\x18\x0f \x01(\tH\x05R\x04hold\x88\x01\x01B\x06\n" +
+	"\x04_keyB\b\n" +
+	"\x06_sinceB\t\n" +
+	"\a_cursorB\f\n" +
+	"\n" +
+	"_max_delayB\x14\n" +
+	"\x12_progress_intervalB\a\n" +
+	"\x05_hold\"\xd1\x01\n" +
+	"\x05Event\x12,\n" +
+	"\x04type\x18\x01 \x01(\x0e2\x18.driftproof.v1.EventTypeR\x04type\x12\x1b\n" +
+	"\ttenant_id\x18\x02 \x01(\x04R\btenantId\x12\x10\n" +
+	"\x03key\x18\x03 \x01(\fR\x03key\x12\x14\n" +
+	"\x05value\x18\x04 \x01(\fR\x05value\x12\x1c\n" +
+	"\ttimestamp\x18\x05 \x01(\x04R\ttimestamp\x12\x16\n" +
+	"\x06cursor\x18\x06 \x01(\tR\x06cursor\x12\x1f\n" +
+	"\vtenant_name\x18\a \x01(\tR\n" +
+	"tenantName\"=\n" +
+	"\rWatchResponse\x12,\n" +
+	"\x06events\x18\x01 \x03(\v2\x14.driftproof.v1.EventR\x06events\"F\n" +
+	"\x16PartitionCursorRequest\x12\x16\n" +
+	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\rR\x05count\"3\n" +
+	"\x17PartitionCursorResponse\x12\x18\n" +
+	"\acursors\x18\x01 \x03(\tR\acursors\"\x8a\x01\n" +
 	"\bSnapshot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12\x1d\n" +
@@ -3926,7 +4429,14 @@ const file_api_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\vConsistency\x12\x1b\n" +
 	"\x17CONSISTENCY_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11CONSISTENCY_LEASE\x10\x01\x12\x16\n" +
-	"\x12CONSISTENCY_QUORUM\x10\x022\xf9\f\n" +
+	"\x12CONSISTENCY_QUORUM\x10\x02*\xa9\x01\n" +
+	"\tEventType\x12\x1a\n" +
+	"\x16EVENT_TYPE_UNSPECIFIED\x10\x00\x12\x12\n" +
+	"\x0eEVENT_TYPE_PUT\x10\x01\x12\x15\n" +
+	"\x11EVENT_TYPE_DELETE\x10\x02\x12\x17\n" +
+	"\x13EVENT_TYPE_RESOLVED\x10\x03\x12\x1d\n" +
+	"\x19EVENT_TYPE_TENANT_CREATED\x10\x04\x12\x1d\n" +
+	"\x19EVENT_TYPE_TENANT_DELETED\x10\x052\xa1\x0e\n" +
 	"\n" +
 	"Driftproof\x12I\n" +
 	"\fCreateTenant\x12\".driftproof.v1.CreateTenantRequest\x1a\x15.driftproof.v1.Tenant\x12C\n" +
@@ -3943,7 +4453,9 @@ const file_api_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x03Get\x12\x19.driftproof.v1.GetRequest\x1a\x1a.driftproof.v1.GetResponse\x12K\n" +
 	"\bMultiGet\x12\x1e.driftproof.v1.MultiGetRequest\x1a\x1f.driftproof.v1.MultiGetResponse\x12?\n" +
 	"\x04Scan\x12\x1a.driftproof.v1.ScanRequest\x1a\x1b.driftproof.v1.ScanResponse\x12H\n" +
-	"\aHistory\x12\x1d.driftproof.v1.HistoryRequest\x1a\x1e.driftproof.v1.HistoryResponse\x12O\n" +
+	"\aHistory\x12\x1d.driftproof.v1.HistoryRequest\x1a\x1e.driftproof.v1.HistoryResponse\x12D\n" +
+	"\x05Watch\x12\x1b.driftproof.v1.WatchRequest\x1a\x1c.driftproof.v1.WatchResponse0\x01\x12`\n" +
+	"\x0fPartitionCursor\x12%.driftproof.v1.PartitionCursorRequest\x1a&.driftproof.v1.PartitionCursorResponse\x12O\n" +
 	"\x0eCreateSnapshot\x12$.driftproof.v1.CreateSnapshotRequest\x1a\x17.driftproof.v1.Snapshot\x12]\n" +
 	"\x0eDeleteSnapshot\x12$.driftproof.v1.DeleteSnapshotRequest\x1a%.driftproof.v1.DeleteSnapshotResponse\x12Z\n" +
 	"\rListSnapshots\x12#.driftproof.v1.ListSnapshotsRequest\x1a$.driftproof.v1.ListSnapshotsResponse\x12W\n" +
@@ -3964,124 +4476,136 @@ func file_api_driftproof_v1_driftproof_proto_rawDescGZIP() []byte {
 	return file_api_driftproof_v1_driftproof_proto_rawDescData
 }
 
-var file_api_driftproof_v1_driftproof_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_driftproof_v1_driftproof_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
+var file_api_driftproof_v1_driftproof_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_api_driftproof_v1_driftproof_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
 var file_api_driftproof_v1_driftproof_proto_goTypes = []any{
 	(Consistency)(0),                            // 0: driftproof.v1.Consistency
-	(*Tenant)(nil),                              // 1: driftproof.v1.Tenant
-	(*CreateTenantRequest)(nil),                 // 2: driftproof.v1.CreateTenantRequest
-	(*GetTenantRequest)(nil),                    // 3: driftproof.v1.GetTenantRequest
-	(*ListTenantsRequest)(nil),                  // 4: driftproof.v1.ListTenantsRequest
-	(*ListTenantsResponse)(nil),                 // 5: driftproof.v1.ListTenantsResponse
-	(*GetUsageRequest)(nil),                     // 6: driftproof.v1.GetUsageRequest
-	(*GetUsageResponse)(nil),                    // 7: driftproof.v1.GetUsageResponse
-	(*ListUsageRequest)(nil),                    // 8: driftproof.v1.ListUsageRequest
-	(*ListUsageResponse)(nil),                   // 9: driftproof.v1.ListUsageResponse
-	(*DeleteTenantRequest)(nil),                 // 10: driftproof.v1.DeleteTenantRequest
-	(*DeleteTenantResponse)(nil),                // 11: driftproof.v1.DeleteTenantResponse
-	(*PutRequest)(nil),                          // 12: driftproof.v1.PutRequest
-	(*DeleteRequest)(nil),                       // 13: driftproof.v1.DeleteRequest
-	(*WriteResponse)(nil),                       // 14: driftproof.v1.WriteResponse
-	(*Write)(nil),                               // 15: driftproof.v1.Write
-	(*WriteBatchRequest)(nil),                   // 16: driftproof.v1.WriteBatchRequest
-	(*WriteResult)(nil),                         // 17: driftproof.v1.WriteResult
-	(*WriteBatchResponse)(nil),                  // 18: driftproof.v1.WriteBatchResponse
-	(*AtomicItem)(nil),                          // 19: driftproof.v1.AtomicItem
-	(*WriteAtomicRequest)(nil),                  // 20: driftproof.v1.WriteAtomicRequest
-	(*GetRequest)(nil),                          // 21: driftproof.v1.GetRequest
-	(*GetResponse)(nil),                         // 22: driftproof.v1.GetResponse
-	(*MultiGetRequest)(nil),                     // 23: driftproof.v1.MultiGetRequest
-	(*GetResult)(nil),                           // 24: driftproof.v1.GetResult
-	(*MultiGetResponse)(nil),                    // 25: driftproof.v1.MultiGetResponse
-	(*ScanRequest)(nil),                         // 26: driftproof.v1.ScanRequest
-	(*Item)(nil),                                // 27: driftproof.v1.Item
-	(*ScanResponse)(nil),                        // 28: driftproof.v1.ScanResponse
-	(*HistoryRequest)(nil),                      // 29: driftproof.v1.HistoryRequest
-	(*Version)(nil),                             // 30: driftproof.v1.Version
-	(*HistoryResponse)(nil),                     // 31: driftproof.v1.HistoryResponse
-	(*Snapshot)(nil),                            // 32: driftproof.v1.Snapshot
-	(*CreateSnapshotRequest)(nil),               // 33: driftproof.v1.CreateSnapshotRequest
-	(*DeleteSnapshotRequest)(nil),               // 34: driftproof.v1.DeleteSnapshotRequest
-	(*DeleteSnapshotResponse)(nil),              // 35: driftproof.v1.DeleteSnapshotResponse
-	(*ListSnapshotsRequest)(nil),                // 36: driftproof.v1.ListSnapshotsRequest
-	(*ListSnapshotsResponse)(nil),               // 37: driftproof.v1.ListSnapshotsResponse
-	(*GetWatermarkRequest)(nil),                 // 38: driftproof.v1.GetWatermarkRequest
-	(*GetWatermarkResponse)(nil),                // 39: driftproof.v1.GetWatermarkResponse
-	(*LocateRequest)(nil),                       // 40: driftproof.v1.LocateRequest
-	(*LocateResponse)(nil),                      // 41: driftproof.v1.LocateResponse
-	(*RevokeTokenRequest)(nil),                  // 42: driftproof.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),                 // 43: driftproof.v1.RevokeTokenResponse
-	(*GetStatusRequest)(nil),                    // 44: driftproof.v1.GetStatusRequest
-	(*Node)(nil),                                // 45: driftproof.v1.Node
-	(*GetStatusResponse)(nil),                   // 46: driftproof.v1.GetStatusResponse
-	(*RecoveryWait)(nil),                        // 47: driftproof.v1.RecoveryWait
-	(*RevokeTokenResponse_UnconfirmedNode)(nil), // 48: driftproof.v1.RevokeTokenResponse.UnconfirmedNode
+	(EventType)(0),                              // 1: driftproof.v1.EventType
+	(*Tenant)(nil),                              // 2: driftproof.v1.Tenant
+	(*CreateTenantRequest)(nil),                 // 3: driftproof.v1.CreateTenantRequest
+	(*GetTenantRequest)(nil),                    // 4: driftproof.v1.GetTenantRequest
+	(*ListTenantsRequest)(nil),                  // 5: driftproof.v1.ListTenantsRequest
+	(*ListTenantsResponse)(nil),                 // 6: driftproof.v1.ListTenantsResponse
+	(*GetUsageRequest)(nil),                     // 7: driftproof.v1.GetUsageRequest
+	(*GetUsageResponse)(nil),                    // 8: driftproof.v1.GetUsageResponse
+	(*ListUsageRequest)(nil),                    // 9: driftproof.v1.ListUsageRequest
+	(*ListUsageResponse)(nil),                   // 10: driftproof.v1.ListUsageResponse
+	(*DeleteTenantRequest)(nil),                 // 11: driftproof.v1.DeleteTenantRequest
+	(*DeleteTenantResponse)(nil),                // 12: driftproof.v1.DeleteTenantResponse
+	(*PutRequest)(nil),                          // 13: driftproof.v1.PutRequest
+	(*DeleteRequest)(nil),                       // 14: driftproof.v1.DeleteRequest
+	(*WriteResponse)(nil),                       // 15: driftproof.v1.WriteResponse
+	(*Write)(nil),                               // 16: driftproof.v1.Write
+	(*WriteBatchRequest)(nil),                   // 17: driftproof.v1.WriteBatchRequest
+	(*WriteResult)(nil),                         // 18: driftproof.v1.WriteResult
+	(*WriteBatchResponse)(nil),                  // 19: driftproof.v1.WriteBatchResponse
+	(*AtomicItem)(nil),                          // 20: driftproof.v1.AtomicItem
+	(*WriteAtomicRequest)(nil),                  // 21: driftproof.v1.WriteAtomicRequest
+	(*GetRequest)(nil),                          // 22: driftproof.v1.GetRequest
+	(*GetResponse)(nil),                         // 23: driftproof.v1.GetResponse
+	(*MultiGetRequest)(nil),                     // 24: driftproof.v1.MultiGetRequest
+	(*GetResult)(nil),                           // 25: driftproof.v1.GetResult
+	(*MultiGetResponse)(nil),                    // 26: driftproof.v1.MultiGetResponse
+	(*ScanRequest)(nil),                         // 27: driftproof.v1.ScanRequest
+	(*Item)(nil),                                // 28: driftproof.v1.Item
+	(*ScanResponse)(nil),                        // 29: driftproof.v1.ScanResponse
+	(*HistoryRequest)(nil),                      // 30: driftproof.v1.HistoryRequest
+	(*Version)(nil),                             // 31: driftproof.v1.Version
+	(*HistoryResponse)(nil),                     // 32: driftproof.v1.HistoryResponse
+	(*WatchRequest)(nil),                        // 33: driftproof.v1.WatchRequest
+	(*Event)(nil),                               // 34: driftproof.v1.Event
+	(*WatchResponse)(nil),                       // 35: driftproof.v1.WatchResponse
+	(*PartitionCursorRequest)(nil),              // 36: driftproof.v1.PartitionCursorRequest
+	(*PartitionCursorResponse)(nil),             // 37: driftproof.v1.PartitionCursorResponse
+	(*Snapshot)(nil),                            // 38: driftproof.v1.Snapshot
+	(*CreateSnapshotRequest)(nil),               // 39: driftproof.v1.CreateSnapshotRequest
+	(*DeleteSnapshotRequest)(nil),               // 40: driftproof.v1.DeleteSnapshotRequest
+	(*DeleteSnapshotResponse)(nil),              // 41: driftproof.v1.DeleteSnapshotResponse
+	(*ListSnapshotsRequest)(nil),                // 42: driftproof.v1.ListSnapshotsRequest
+	(*ListSnapshotsResponse)(nil),               // 43: driftproof.v1.ListSnapshotsResponse
+	(*GetWatermarkRequest)(nil),                 // 44: driftproof.v1.GetWatermarkRequest
+	(*GetWatermarkResponse)(nil),                // 45: driftproof.v1.GetWatermarkResponse
+	(*LocateRequest)(nil),                       // 46: driftproof.v1.LocateRequest
+	(*LocateResponse)(nil),                      // 47: driftproof.v1.LocateResponse
+	(*RevokeTokenRequest)(nil),                  // 48: driftproof.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),                 // 49: driftproof.v1.RevokeTokenResponse
+	(*GetStatusRequest)(nil),                    // 50: driftproof.v1.GetStatusRequest
+	(*Node)(nil),                                // 51: driftproof.v1.Node
+	(*GetStatusResponse)(nil),                   // 52: driftproof.v1.GetStatusResponse
+	(*RecoveryWait)(nil),                        // 53: driftproof.v1.RecoveryWait
+	(*RevokeTokenResponse_UnconfirmedNode)(nil), // 54: driftproof.v1.RevokeTokenResponse.UnconfirmedNode
 }
 var file_api_driftproof_v1_driftproof_proto_depIdxs = []int32{
-	1,  // 0: driftproof.v1.ListTenantsResponse.tenants:type_name -> driftproof.v1.Tenant
+	2,  // 0: driftproof.v1.ListTenantsResponse.tenants:type_name -> driftproof.v1.Tenant
 	0,  // 1: driftproof.v1.GetUsageRequest.consistency:type_name -> driftproof.v1.Consistency
-	7,  // 2: driftproof.v1.ListUsageResponse.tenants:type_name -> driftproof.v1.GetUsageResponse
-	15, // 3: driftproof.v1.WriteBatchRequest.writes:type_name -> driftproof.v1.Write
-	17, // 4: driftproof.v1.WriteBatchResponse.results:type_name -> driftproof.v1.WriteResult
-	19, // 5: driftproof.v1.WriteAtomicRequest.items:type_name -> driftproof.v1.AtomicItem
+	8,  // 2: driftproof.v1.ListUsageResponse.tenants:type_name -> driftproof.v1.GetUsageResponse
+	16, // 3: driftproof.v1.WriteBatchRequest.writes:type_name -> driftproof.v1.Write
+	18, // 4: driftproof.v1.WriteBatchResponse.results:type_name -> driftproof.v1.WriteResult
+	20, // 5: driftproof.v1.WriteAtomicRequest.items:type_name -> driftproof.v1.AtomicItem
 	0,  // 6: driftproof.v1.GetRequest.consistency:type_name -> driftproof.v1.Consistency
 	0,  // 7: driftproof.v1.MultiGetRequest.consistency:type_name -> driftproof.v1.Consistency
-	24, // 8: driftproof.v1.MultiGetResponse.results:type_name -> driftproof.v1.GetResult
+	25, // 8: driftproof.v1.MultiGetResponse.results:type_name -> driftproof.v1.GetResult
 	0,  // 9: driftproof.v1.ScanRequest.consistency:type_name -> driftproof.v1.Consistency
-	27, // 10: driftproof.v1.ScanResponse.items:type_name -> driftproof.v1.Item
+	28, // 10: driftproof.v1.ScanResponse.items:type_name -> driftproof.v1.Item
 	0,  // 11: driftproof.v1.HistoryRequest.consistency:type_name -> driftproof.v1.Consistency
-	30, // 12: driftproof.v1.HistoryResponse.items:type_name -> driftproof.v1.Version
-	32, // 13: driftproof.v1.ListSnapshotsResponse.snapshots:type_name -> driftproof.v1.Snapshot
-	48, // 14: driftproof.v1.RevokeTokenResponse.unconfirmed_nodes:type_name -> driftproof.v1.RevokeTokenResponse.UnconfirmedNode
-	45, // 15: driftproof.v1.GetStatusResponse.nodes:type_name -> driftproof.v1.Node
-	47, // 16: driftproof.v1.GetStatusResponse.recovery_waits:type_name -> driftproof.v1.RecoveryWait
-	2,  // 17: driftproof.v1.Driftproof.CreateTenant:input_type -> driftproof.v1.CreateTenantRequest
-	3,  // 18: driftproof.v1.Driftproof.GetTenant:input_type -> driftproof.v1.GetTenantRequest
-	4,  // 19: driftproof.v1.Driftproof.ListTenants:input_type -> driftproof.v1.ListTenantsRequest
-	6,  // 20: driftproof.v1.Driftproof.GetUsage:input_type -> driftproof.v1.GetUsageRequest
-	8,  // 21: driftproof.v1.Driftproof.ListUsage:input_type -> driftproof.v1.ListUsageRequest
-	10, // 22: driftproof.v1.Driftproof.DeleteTenant:input_type -> driftproof.v1.DeleteTenantRequest
-	12, // 23: driftproof.v1.Driftproof.Put:input_type -> driftproof.v1.PutRequest
-	13, // 24: driftproof.v1.Driftproof.Delete:input_type -> driftproof.v1.DeleteRequest
-	16, // 25: driftproof.v1.Driftproof.WriteBatch:input_type -> driftproof.v1.WriteBatchRequest
-	20, // 26: driftproof.v1.Driftproof.WriteAtomic:input_type -> driftproof.v1.WriteAtomicRequest
-	21, // 27: driftproof.v1.Driftproof.Get:input_type -> driftproof.v1.GetRequest
-	23, // 28: driftproof.v1.Driftproof.MultiGet:input_type -> driftproof.v1.MultiGetRequest
-	26, // 29: driftproof.v1.Driftproof.Scan:input_type -> driftproof.v1.ScanRequest
-	29, // 30: driftproof.v1.Driftproof.History:input_type -> driftproof.v1.HistoryRequest
-	33, // 31: driftproof.v1.Driftproof.CreateSnapshot:input_type -> driftproof.v1.CreateSnapshotRequest
-	34, // 32: driftproof.v1.Driftproof.DeleteSnapshot:input_type -> driftproof.v1.DeleteSnapshotRequest
-	36, // 33: driftproof.v1.Driftproof.ListSnapshots:input_type -> driftproof.v1.ListSnapshotsRequest
-	38, // 34: driftproof.v1.Driftproof.GetWatermark:input_type -> driftproof.v1.GetWatermarkRequest
-	40, // 35: driftproof.v1.Driftproof.Locate:input_type -> driftproof.v1.LocateRequest
-	44, // 36: driftproof.v1.Driftproof.GetStatus:input_type -> driftproof.v1.GetStatusRequest
-	42, // 37: driftproof.v1.Driftproof.RevokeToken:input_type -> driftproof.v1.RevokeTokenRequest
-	1,  // 38: driftproof.v1.Driftproof.CreateTenant:output_type -> driftproof.v1.Tenant
-	1,  // 39: driftproof.v1.Driftproof.GetTenant:output_type -> driftproof.v1.Tenant
-	5,  // 40: driftproof.v1.Driftproof.ListTenants:output_type -> driftproof.v1.ListTenantsResponse
-	7,  // 41: driftproof.v1.Driftproof.GetUsage:output_type -> driftproof.v1.GetUsageResponse
-	9,  // 42: driftproof.v1.Driftproof.ListUsage:output_type -> driftproof.v1.ListUsageResponse
-	11, // 43: driftproof.v1.Driftproof.DeleteTenant:output_type -> driftproof.v1.DeleteTenantResponse
-	14, // 44: driftproof.v1.Driftproof.Put:output_type -> driftproof.v1.WriteResponse
-	14, // 45: driftproof.v1.Driftproof.Delete:output_type -> driftproof.v1.WriteResponse
-	18, // 46: driftproof.v1.Driftproof.WriteBatch:output_type -> driftproof.v1.WriteBatchResponse
-	14, // 47: driftproof.v1.Driftproof.WriteAtomic:output_type -> driftproof.v1.WriteResponse
-	22, // 48: driftproof.v1.Driftproof.Get:output_type -> driftproof.v1.GetResponse
-	25, // 49: driftproof.v1.Driftproof.MultiGet:output_type -> driftproof.v1.MultiGetResponse
-	28, // 50: driftproof.v1.Driftproof.Scan:output_type -> driftproof.v1.ScanResponse
-	31, // 51: driftproof.v1.Driftproof.History:output_type -> driftproof.v1.HistoryResponse
-	32, // 52: driftproof.v1.Driftproof.CreateSnapshot:output_type -> driftproof.v1.Snapshot
-	35, // 53: driftproof.v1.Driftproof.DeleteSnapshot:output_type -> driftproof.v1.DeleteSnapshotResponse
-	37, // 54: driftproof.v1.Driftproof.ListSnapshots:output_type -> driftproof.v1.ListSnapshotsResponse
-	39, // 55: driftproof.v1.Driftproof.GetWatermark:output_type -> driftproof.v1.GetWatermarkResponse
-	41, // 56: driftproof.v1.Driftproof.Locate:output_type -> driftproof.v1.LocateResponse
-	46, // 57: driftproof.v1.Driftproof.GetStatus:output_type -> driftproof.v1.GetStatusResponse
-	43, // 58: driftproof.v1.Driftproof.RevokeToken:output_type -> driftproof.v1.RevokeTokenResponse
-	38, // [38:59] is the sub-list for method output_type
-	17, // [17:38] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	31, // 12: driftproof.v1.HistoryResponse.items:type_name -> driftproof.v1.Version
+	1,  // 13: driftproof.v1.Event.type:type_name -> driftproof.v1.EventType
+	34, // 14: driftproof.v1.WatchResponse.events:type_name -> driftproof.v1.Event
+	38, // 15: driftproof.v1.ListSnapshotsResponse.snapshots:type_name -> driftproof.v1.Snapshot
+	54, // 16: driftproof.v1.RevokeTokenResponse.unconfirmed_nodes:type_name -> driftproof.v1.RevokeTokenResponse.UnconfirmedNode
+	51, // 17: driftproof.v1.GetStatusResponse.nodes:type_name -> driftproof.v1.Node
+	53, // 18: driftproof.v1.GetStatusResponse.recovery_waits:type_name -> driftproof.v1.RecoveryWait
+	3,  // 19: driftproof.v1.Driftproof.CreateTenant:input_type -> driftproof.v1.CreateTenantRequest
+	4,  // 20: driftproof.v1.Driftproof.GetTenant:input_type -> driftproof.v1.GetTenantRequest
+	5,  // 21: driftproof.v1.Driftproof.ListTenants:input_type -> driftproof.v1.ListTenantsRequest
+	7,  // 22: driftproof.v1.Driftproof.GetUsage:input_type -> driftproof.v1.GetUsageRequest
+	9,  // 23: driftproof.v1.Driftproof.ListUsage:input_type -> driftproof.v1.ListUsageRequest
+	11, // 24: driftproof.v1.Driftproof.DeleteTenant:input_type -> driftproof.v1.DeleteTenantRequest
+	13, // 25: driftproof.v1.Driftproof.Put:input_type -> driftproof.v1.PutRequest
+	14, // 26: driftproof.v1.Driftproof.Delete:input_type -> driftproof.v1.DeleteRequest
+	17, // 27: driftproof.v1.Driftproof.WriteBatch:input_type -> driftproof.v1.WriteBatchRequest
+	21, // 28: driftproof.v1.Driftproof.WriteAtomic:input_type -> driftproof.v1.WriteAtomicRequest
+	22, // 29: driftproof.v1.Driftproof.Get:input_type -> driftproof.v1.GetRequest
+	24, // 30: driftproof.v1.Driftproof.MultiGet:input_type -> driftproof.v1.MultiGetRequest
+	27, // 31: driftproof.v1.Driftproof.Scan:input_type -> driftproof.v1.ScanRequest
+	30, // 32: driftproof.v1.Driftproof.History:input_type -> driftproof.v1.HistoryRequest
+	33, // 33: driftproof.v1.Driftproof.Watch:input_type -> driftproof.v1.WatchRequest
+	36, // 34: driftproof.v1.Driftproof.PartitionCursor:input_type -> driftproof.v1.PartitionCursorRequest
+	39, // 35: driftproof.v1.Driftproof.CreateSnapshot:input_type -> driftproof.v1.CreateSnapshotRequest
+	40, // 36: driftproof.v1.Driftproof.DeleteSnapshot:input_type -> driftproof.v1.DeleteSnapshotRequest
+	42, // 37: driftproof.v1.Driftproof.ListSnapshots:input_type -> driftproof.v1.ListSnapshotsRequest
+	44, // 38: driftproof.v1.Driftproof.GetWatermark:input_type -> driftproof.v1.GetWatermarkRequest
+	46, // 39: driftproof.v1.Driftproof.Locate:input_type -> driftproof.v1.LocateRequest
+	50, // 40: driftproof.v1.Driftproof.GetStatus:input_type -> driftproof.v1.GetStatusRequest
+	48, // 41: driftproof.v1.Driftproof.RevokeToken:input_type -> driftproof.v1.RevokeTokenRequest
+	2,  // 42: driftproof.v1.Driftproof.CreateTenant:output_type -> driftproof.v1.Tenant
+	2,  // 43: driftproof.v1.Driftproof.GetTenant:output_type -> driftproof.v1.Tenant
+	6,  // 44: driftproof.v1.Driftproof.ListTenants:output_type -> driftproof.v1.ListTenantsResponse
+	8,  // 45: driftproof.v1.Driftproof.GetUsage:output_type -> driftproof.v1.GetUsageResponse
+	10, // 46: driftproof.v1.Driftproof.ListUsage:output_type -> driftproof.v1.ListUsageResponse
+	12, // 47: driftproof.v1.Driftproof.DeleteTenant:output_type -> driftproof.v1.DeleteTenantResponse
+	15, // 48: driftproof.v1.Driftproof.Put:output_type -> driftproof.v1.WriteResponse
+	15, // 49: driftproof.v1.Driftproof.Delete:output_type -> driftproof.v1.WriteResponse
+	19, // 50: driftproof.v1.Driftproof.WriteBatch:output_type -> driftproof.v1.WriteBatchResponse
+	15, // 51: driftproof.v1.Driftproof.WriteAtomic:output_type -> driftproof.v1.WriteResponse
+	23, // 52: driftproof.v1.Driftproof.Get:output_type -> driftproof.v1.GetResponse
+	26, // 53: driftproof.v1.Driftproof.MultiGet:output_type -> driftproof.v1.MultiGetResponse
+	29, // 54: driftproof.v1.Driftproof.Scan:output_type -> driftproof.v1.ScanResponse
+	32, // 55: driftproof.v1.Driftproof.History:output_type -> driftproof.v1.HistoryResponse
+	35, // 56: driftproof.v1.Driftproof.Watch:output_type -> driftproof.v1.WatchResponse
+	37, // 57: driftproof.v1.Driftproof.PartitionCursor:output_type -> driftproof.v1.PartitionCursorResponse
+	38, // 58: driftproof.v1.Driftproof.CreateSnapshot:output_type -> driftproof.v1.Snapshot
+	41, // 59: driftproof.v1.Driftproof.DeleteSnapshot:output_type -> driftproof.v1.DeleteSnapshotResponse
+	43, // 60: driftproof.v1.Driftproof.ListSnapshots:output_type -> driftproof.v1.ListSnapshotsResponse
+	45, // 61: driftproof.v1.Driftproof.GetWatermark:output_type -> driftproof.v1.GetWatermarkResponse
+	47, // 62: driftproof.v1.Driftproof.Locate:output_type -> driftproof.v1.LocateResponse
+	52, // 63: driftproof.v1.Driftproof.GetStatus:output_type -> driftproof.v1.GetStatusResponse
+	49, // 64: driftproof.v1.Driftproof.RevokeToken:output_type -> driftproof.v1.RevokeTokenResponse
+	42, // [42:65] is the sub-list for method output_type
+	19, // [19:42] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_api_driftproof_v1_driftproof_proto_init() }
@@ -4100,14 +4624,15 @@ func file_api_driftproof_v1_driftproof_proto_init() {
 	file_api_driftproof_v1_driftproof_proto_msgTypes[22].OneofWrappers = []any{}
 	file_api_driftproof_v1_driftproof_proto_msgTypes[25].OneofWrappers = []any{}
 	file_api_driftproof_v1_driftproof_proto_msgTypes[28].OneofWrappers = []any{}
-	file_api_driftproof_v1_driftproof_proto_msgTypes[32].OneofWrappers = []any{}
+	file_api_driftproof_v1_driftproof_proto_msgTypes[31].OneofWrappers = []any{}
+	file_api_driftproof_v1_driftproof_proto_msgTypes[37].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_driftproof_v1_driftproof_proto_rawDesc), len(file_api_driftproof_v1_driftproof_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   48,
+			NumEnums:      2,
+			NumMessages:   53,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

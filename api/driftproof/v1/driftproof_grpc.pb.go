@@ -35,27 +35,29 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Driftproof_CreateTenant_FullMethodName   = "/driftproof.v1.Driftproof/CreateTenant"
-	Driftproof_GetTenant_FullMethodName      = "/driftproof.v1.Driftproof/GetTenant"
-	Driftproof_ListTenants_FullMethodName    = "/driftproof.v1.Driftproof/ListTenants"
-	Driftproof_GetUsage_FullMethodName       = "/driftproof.v1.Driftproof/GetUsage"
-	Driftproof_ListUsage_FullMethodName      = "/driftproof.v1.Driftproof/ListUsage"
-	Driftproof_DeleteTenant_FullMethodName   = "/driftproof.v1.Driftproof/DeleteTenant"
-	Driftproof_Put_FullMethodName            = "/driftproof.v1.Driftproof/Put"
-	Driftproof_Delete_FullMethodName         = "/driftproof.v1.Driftproof/Delete"
-	Driftproof_WriteBatch_FullMethodName     = "/driftproof.v1.Driftproof/WriteBatch"
-	Driftproof_WriteAtomic_FullMethodName    = "/driftproof.v1.Driftproof/WriteAtomic"
-	Driftproof_Get_FullMethodName            = "/driftproof.v1.Driftproof/Get"
-	Driftproof_MultiGet_FullMethodName       = "/driftproof.v1.Driftproof/MultiGet"
-	Driftproof_Scan_FullMethodName           = "/driftproof.v1.Driftproof/Scan"
-	Driftproof_History_FullMethodName        = "/driftproof.v1.Driftproof/History"
-	Driftproof_CreateSnapshot_FullMethodName = "/driftproof.v1.Driftproof/CreateSnapshot"
-	Driftproof_DeleteSnapshot_FullMethodName = "/driftproof.v1.Driftproof/DeleteSnapshot"
-	Driftproof_ListSnapshots_FullMethodName  = "/driftproof.v1.Driftproof/ListSnapshots"
-	Driftproof_GetWatermark_FullMethodName   = "/driftproof.v1.Driftproof/GetWatermark"
-	Driftproof_Locate_FullMethodName         = "/driftproof.v1.Driftproof/Locate"
-	Driftproof_GetStatus_FullMethodName      = "/driftproof.v1.Driftproof/GetStatus"
-	Driftproof_RevokeToken_FullMethodName    = "/driftproof.v1.Driftproof/RevokeToken"
+	Driftproof_CreateTenant_FullMethodName    = "/driftproof.v1.Driftproof/CreateTenant"
+	Driftproof_GetTenant_FullMethodName       = "/driftproof.v1.Driftproof/GetTenant"
+	Driftproof_ListTenants_FullMethodName     = "/driftproof.v1.Driftproof/ListTenants"
+	Driftproof_GetUsage_FullMethodName        = "/driftproof.v1.Driftproof/GetUsage"
+	Driftproof_ListUsage_FullMethodName       = "/driftproof.v1.Driftproof/ListUsage"
+	Driftproof_DeleteTenant_FullMethodName    = "/driftproof.v1.Driftproof/DeleteTenant"
+	Driftproof_Put_FullMethodName             = "/driftproof.v1.Driftproof/Put"
+	Driftproof_Delete_FullMethodName          = "/driftproof.v1.Driftproof/Delete"
+	Driftproof_WriteBatch_FullMethodName      = "/driftproof.v1.Driftproof/WriteBatch"
+	Driftproof_WriteAtomic_FullMethodName     = "/driftproof.v1.Driftproof/WriteAtomic"
+	Driftproof_Get_FullMethodName             = "/driftproof.v1.Driftproof/Get"
+	Driftproof_MultiGet_FullMethodName        = "/driftproof.v1.Driftproof/MultiGet"
+	Driftproof_Scan_FullMethodName            = "/driftproof.v1.Driftproof/Scan"
+	Driftproof_History_FullMethodName         = "/driftproof.v1.Driftproof/History"
+	Driftproof_Watch_FullMethodName           = "/driftproof.v1.Driftproof/Watch"
+	Driftproof_PartitionCursor_FullMethodName = "/driftproof.v1.Driftproof/PartitionCursor"
+	Driftproof_CreateSnapshot_FullMethodName  = "/driftproof.v1.Driftproof/CreateSnapshot"
+	Driftproof_DeleteSnapshot_FullMethodName  = "/driftproof.v1.Driftproof/DeleteSnapshot"
+	Driftproof_ListSnapshots_FullMethodName   = "/driftproof.v1.Driftproof/ListSnapshots"
+	Driftproof_GetWatermark_FullMethodName    = "/driftproof.v1.Driftproof/GetWatermark"
+	Driftproof_Locate_FullMethodName          = "/driftproof.v1.Driftproof/Locate"
+	Driftproof_GetStatus_FullMethodName       = "/driftproof.v1.Driftproof/GetStatus"
+	Driftproof_RevokeToken_FullMethodName     = "/driftproof.v1.Driftproof/RevokeToken"
 )
 
 // DriftproofClient is the client API for Driftproof service.
@@ -93,6 +95,11 @@ type DriftproofClient interface {
 	Scan(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (*ScanResponse, error)
 	// Reads one page of a key's retained versions, newest first.
 	History(ctx context.Context, in *HistoryRequest, opts ...grpc.CallOption) (*HistoryResponse, error)
+	// Streams every version of the selected keys, in timestamp order for each key. It has no default deadline, and ends with OK only
+	// after the deletion of its tenant. After unavailable, call it again with the last cursor.
+	Watch(ctx context.Context, in *WatchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[WatchResponse], error)
+	// Divides the keys of a cursor between several consumers.
+	PartitionCursor(ctx context.Context, in *PartitionCursorRequest, opts ...grpc.CallOption) (*PartitionCursorResponse, error)
 	// Keeps reads at a timestamp permitted until the snapshot expires.
 	CreateSnapshot(ctx context.Context, in *CreateSnapshotRequest, opts ...grpc.CallOption) (*Snapshot, error)
 	// Releases a snapshot before it expires. Fails with snapshot_not_found.
@@ -257,6 +264,35 @@ func (c *driftproofClient) History(ctx context.Context, in *HistoryRequest, opts
 	return out, nil
 }
 
+func (c *driftproofClient) Watch(ctx context.Context, in *WatchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[WatchResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Driftproof_ServiceDesc.Streams[0], Driftproof_Watch_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[WatchRequest, WatchResponse]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Driftproof_WatchClient = grpc.ServerStreamingClient[WatchResponse]
+
+func (c *driftproofClient) PartitionCursor(ctx context.Context, in *PartitionCursorRequest, opts ...grpc.CallOption) (*PartitionCursorResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PartitionCursorResponse)
+	err := c.cc.Invoke(ctx, Driftproof_PartitionCursor_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *driftproofClient) CreateSnapshot(ctx context.Context, in *CreateSnapshotRequest, opts ...grpc.CallOption) (*Snapshot, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Snapshot)
@@ -362,6 +398,11 @@ type DriftproofServer interface {
 	Scan(context.Context, *ScanRequest) (*ScanResponse, error)
 	// Reads one page of a key's retained versions, newest first.
 	History(context.Context, *HistoryRequest) (*HistoryResponse, error)
+	// Streams every version of the selected keys, in timestamp order for each key. It has no default deadline, and ends with OK only
+	// after the deletion of its tenant. After unavailable, call it again with the last cursor.
+	Watch(*WatchRequest, grpc.ServerStreamingServer[WatchResponse]) error
+	// Divides the keys of a cursor between several consumers.
+	PartitionCursor(context.Context, *PartitionCursorRequest) (*PartitionCursorResponse, error)
 	// Keeps reads at a timestamp permitted until the snapshot expires.
 	CreateSnapshot(context.Context, *CreateSnapshotRequest) (*Snapshot, error)
 	// Releases a snapshot before it expires. Fails with snapshot_not_found.
@@ -427,6 +468,12 @@ func (UnimplementedDriftproofServer) Scan(context.Context, *ScanRequest) (*ScanR
 }
 func (UnimplementedDriftproofServer) History(context.Context, *HistoryRequest) (*HistoryResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method History not implemented")
+}
+func (UnimplementedDriftproofServer) Watch(*WatchRequest, grpc.ServerStreamingServer[WatchResponse]) error {
+	return status.Error(codes.Unimplemented, "method Watch not implemented")
+}
+func (UnimplementedDriftproofServer) PartitionCursor(context.Context, *PartitionCursorRequest) (*PartitionCursorResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method PartitionCursor not implemented")
 }
 func (UnimplementedDriftproofServer) CreateSnapshot(context.Context, *CreateSnapshotRequest) (*Snapshot, error) {
 	return nil, status.Error(codes.Unimplemented, "method CreateSnapshot not implemented")
@@ -722,6 +769,35 @@ func _Driftproof_History_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Driftproof_Watch_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(WatchRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(DriftproofServer).Watch(m, &grpc.GenericServerStream[WatchRequest, WatchResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Driftproof_WatchServer = grpc.ServerStreamingServer[WatchResponse]
+
+func _Driftproof_PartitionCursor_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PartitionCursorRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(DriftproofServer).PartitionCursor(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Driftproof_PartitionCursor_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(DriftproofServer).PartitionCursor(ctx, req.(*PartitionCursorRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Driftproof_CreateSnapshot_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(CreateSnapshotRequest)
 	if err := dec(in); err != nil {
@@ -912,6 +988,10 @@ var Driftproof_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Driftproof_History_Handler,
 		},
 		{
+			MethodName: "PartitionCursor",
+			Handler:    _Driftproof_PartitionCursor_Handler,
+		},
+		{
 			MethodName: "CreateSnapshot",
 			Handler:    _Driftproof_CreateSnapshot_Handler,
 		},
@@ -940,6 +1020,12 @@ var Driftproof_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Driftproof_RevokeToken_Handler,
 		},
 	},
-	Streams:  []grpc.StreamDesc{},
+	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "Watch",
+			Handler:       _Driftproof_Watch_Handler,
+			ServerStreams: true,
+		},
+	},
 	Metadata: "api/driftproof/v1/driftproof.proto",
 }

@@ -167,6 +167,8 @@ func (c *cluster) runLoad(ctx context.Context, p *probe, result *Result) {
 		return
 	}
 	result.addCheck("workload", errors.Join(err, p.readBack(ctx)))
+	c.recorder.logf("watch", "%d events recorded", p.watchedCount.Load())
+	result.addCheck("watches", p.checkWatches(ctx))
 
 	shardCount, err := c.compareReplicas(ctx, checksumTimeout)
 	c.recorder.logf("compare", "the replicas of %d shards", shardCount)

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -44,6 +45,8 @@ type probe struct {
 	writer  *history.Writer
 	origin  time.Time
 	tenants []client.TenantInfo
+	// watchedCount counts the events that the watches have recorded.
+	watchedCount atomic.Int64
 }
 
 func formatProbeTenant(index int) string { return fmt.Sprint("probe-", index) }
@@ -92,6 +95,7 @@ func (p *probe) run(ctx context.Context, seed uint64) {
 	for _, tenant := range p.tenants {
 		workers.Go(func() { p.followCursor(ctx, tenant) })
 	}
+	p.startWatches(ctx, seed, workers.Go)
 	workers.Wait()
 }
 

@@ -29,7 +29,8 @@ func findWatchMalformation(r *history.Record) string {
 
 // visitWatchEvents reports each event as its key's newest version until the next one, or the resolved timestamp.
 func (t *tenant) visitWatchEvents(r *history.Record, visit func(*key, observation)) {
-	if r.Since == 0 {
+	// The initial scan of a deleted tenant is empty.
+	if mayBeDeleted := t.firstDeletion != nil && (t.deletion == nil || t.deletion.Timestamp <= r.Timestamp); r.Since == 0 && !mayBeDeleted {
 		t.visitScanPage(r, visit)
 		return
 	}

@@ -122,6 +122,12 @@ func TestResolvedTimestampRaisesTheHighWaterMark(t *testing.T) {
 		skewClocks(c, leader)
 		watch, stop := newStartedWatch(c, tenant, kvclient.WatchQuery{ProgressInterval: 50 * time.Millisecond})
 		c.Sleep(2 * time.Second)
+		isPaused := false // The next poll would pass its since through the ceiling itself.
+		watch.AfterDelivery = func() {
+			isPaused, watch.AfterDelivery = true, nil
+			c.Sleep(time.Second)
+		}
+		c.WaitUntil("the consumer pauses", func() bool { return isPaused })
 		client.MustLead(tenant.ID, "key", listOthers(c, leader)[0])
 		write := c.NewClient().MustPut(tenant, "key")
 		c.Sleep(2 * time.Second)

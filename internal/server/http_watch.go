@@ -1,0 +1,119 @@
+package server
+
+import (
+	"encoding/json"
+	"net/http"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/admission"
+	"github.com/driftproof/driftproof/internal/base/hlc"
+	"github.com/driftproof/driftproof/internal/kvclient"
+	"github.com/driftproof/driftproof/internal/server/apijson"
+)
+
+func (f *optionalField[T]) getPointer() *T {
+	if !f.IsSet {
+		return nil
+	}
+	return &f.Value
+}
+
+func decodeWatch(in *input) *watchRequest {
+	var body struct {
+		Key              []byte                       `json:"key"`
+		Prefix           []byte                       `json:"prefix"`
+		Start            []byte                       `json:"start"`
+		End              []byte                       `json:"end"`
+		Since            optionalField[hlc.Timestamp] `json:"since"`
+		Cursor           optionalField[string]        `json:"cursor"`
+		WithInitialScan  bool                         `json:"initial_scan"`
+		IsKeysOnly       bool                         `json:"keys_only"`
+		MaxDelay         optionalField[string]        `json:"max_delay"`
+		ProgressInterval optionalField[string]        `json:"progress_interval"`
+		Hold             optionalField[string]        `json:"hold"`
+	}
+	in.decodeBody(&body)
+	if body.Cursor.IsSet && body.Cursor.Value == "" { // Starting from the present would lose events.
+		in.failf("request body: field cursor is empty; give it a value or omit it")
+	}
+	request := &watchRequest{tenant: in.variables.tenant, tenantID: in.getTenantID("tenant_id"), after: in.getAfter(), query: kvclient.WatchQuery{
+		Key: body.Key, Prefix: body.Prefix, Start: body.Start, End: body.End, Since: kvclient.OptionalTimestamp(body.Since).Encode(), Cursor: body.Cursor.Value,
+		WithInitialScan: body.WithInitialScan, IsKeysOnly: body.IsKeysOnly, StartTimeout: in.getTimeout(),
+	}}
+	in.fail(request.parseDurations(body.MaxDelay.getPointer(), body.ProgressInterval.getPointer(), body.Hold.getPointer()))
+	return request
+}
+
+// streamWatch answers with a line of JSON for each event. It returns an error only if it has written nothing, and otherwise makes that the last line.
+func (h *httpHandler) streamWatch(writer http.ResponseWriter, request *http.Request, route *route, variables pathVariables, memory *callMemory) (err error) {
+	in := parseInput(request, route, variables)
+	timeout := in.getTimeout()
+	if in.err != nil {
+		return in.err
+	}
+	if in.body, err = receiveBody(request, route, timeout, memory); err != nil {
+		return err
+	}
+	watch := decodeWatch(in)
+	if in.fail(memory.reserveBase(2 * admission.GoroutineBytes)); in.err != nil {
+		return in.err
+	}
+	memory.releaseExcess(int64(len(watch.query.Cursor)))
+	stream := &lineStream{writer: writer, controller: http.NewResponseController(writer)}
+	err = serveWatch(request.Context(), h.config, memory, watch, func(events []kvclient.Event) error {
+		return stream.sendEvents(events, watch.query.IsKeysOnly)
+	})
+	if err == nil || !stream.hasStarted {
+		return err
+	}
+	code, message := describeError(err)
+	line, _ := json.Marshal(apijson.ErrorEvent{Type: "error", Error: apijson.Error{Code: code.Name(), Message: message}}) // It has only strings.
+	_ = stream.write(append(line, '\n'), closingTimeout)                                                                  // The client may be gone.
+	return nil
+}
+
+// lineStream is a response that is sent as its lines arise.
+type lineStream struct {
+	writer     http.ResponseWriter
+	controller *http.ResponseController
+	hasStarted bool
+}
+
+func (s *lineStream) sendEvents(events []kvclient.Event, isKeysOnly bool) error {
+	var lines []byte
+	for index := range events {
+		if lines = apijson.AppendEvent(lines, &events[index], isKeysOnly); len(lines) >= watchChunkBytes || index == len(events)-1 {
+			if err := s.write(lines, transferTimeout); err != nil {
+				return err
+			}
+			lines = lines[:0]
+		}
+	}
+	return s.controller.Flush()
+}
+
+func (s *lineStream) write(lines []byte, timeout time.Duration) error {
+	if !s.hasStarted {
+		s.hasStarted = true
+		header := s.writer.Header()
+		header.Set("Content-Type", "application/x-ndjson")
+		// These keep a proxy from collecting the lines, also for compression.
+		header.Set("X-Accel-Buffering", "no")
+		header.Set("Cache-Control", "no-store, no-transform")
+	}
+	_ = s.controller.SetWriteDeadline(time.Now().Add(timeout)) // The write reports a closed connection.
+	_, err := s.writer.Write(lines)
+	return err
+}
+
+func servePartitionCursor(in *input) (response, error) {
+	var body struct {
+		Cursor string `json:"cursor"`
+		Count  int64  `json:"count"`
+	}
+	if in.decodeBody(&body); in.err != nil {
+		return response{}, in.err
+	}
+	cursors, err := kvclient.PartitionCursor(body.Cursor, int(body.Count))
+	return response{document: apijson.Cursors{Cursors: cursors}}, err
+}

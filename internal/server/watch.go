@@ -1,0 +1,138 @@
+package server
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/admission"
+	"github.com/driftproof/driftproof/internal/base/hlc"
+	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/kvclient"
+	"github.com/driftproof/driftproof/internal/security/auth"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const (
+	// maxWatchRequestBytes admits the longest cursor.
+	maxWatchRequestBytes = kvclient.MaxTokenLength + maxDocumentBytes
+	// watchChunkBytes ends a write or a message after the event that reaches it.
+	watchChunkBytes = 64 << 10
+	// closingTimeout is how long a stopping node waits for a consumer that does not read.
+	closingTimeout = 500 * time.Millisecond
+)
+
+var errStopping = wire.Errorf(wire.Code_CODE_UNAVAILABLE, "the node is stopping; continue from the last cursor on another node")
+
+// watchRequest is a decoded watch of HTTP or gRPC.
+type watchRequest struct {
+	// tenant is empty for all tenants.
+	tenant   string
+	tenantID keyspace.TenantID
+	after    hlc.Timestamp
+	query    kvclient.WatchQuery
+}
+
+// parseDurations sets the query's durations from those of the arguments that are not nil.
+func (r *watchRequest) parseDurations(maxDelay, progressInterval, hold *string) error {
+	for _, field := range []struct {
+		name   string
+		text   *string
+		target *time.Duration
+	}{{"max_delay", maxDelay, &r.query.MaxDelay}, {"progress_interval", progressInterval, &r.query.ProgressInterval}, {"hold", hold, &r.query.Hold}} {
+		if field.text == nil {
+			continue
+		}
+		var err error
+		if *field.target, err = time.ParseDuration(*field.text); err != nil || *field.target <= 0 {
+			return wire.InvalidArgumentf("%s is %.64q, expected a positive duration such as 50ms, 5s or 1h", field.name, *field.text)
+		}
+	}
+	return nil
+}
+
+// serveWatch passes events to send until the watch, ctx, the caller's token or the node ends. send returns once they have left the process.
+func serveWatch(ctx context.Context, config *Config, memory *callMemory, request *watchRequest, send func([]kvclient.Event) error) error {
+	db, err := config.GetDB()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	var isSending atomic.Bool
+	go func() {
+		select {
+		case <-config.Closing:
+			cancel(errStopping)
+			if time.Sleep(closingTimeout); isSending.Load() {
+				memory.connection.Abort()
+			}
+		case <-ctx.Done():
+		}
+	}()
+	principal, polls := auth.GetPrincipal(ctx), &pollMemory{call: memory, pages: map[*admission.Reservation]bool{}}
+	consumer := kvclient.Consumer{Reserve: polls.reserve, Deliver: func(events []kvclient.Event) error {
+		if principal != nil {
+			if err := principal.CheckRevocation(); err != nil {
+				return err
+			}
+		}
+		isSending.Store(true)
+		defer isSending.Store(false)
+		defer admission.WatchTransfer(memory.connection.GetSentBytes, polls.isNeeded, memory.connection.Abort)()
+		return send(events)
+	}}
+	ctx = kvclient.WithReservation(ctx, nil) // The call would keep each result until its end.
+	if session := principal.NewSession(db, request.after); request.tenant == "" {
+		err = session.Watch(ctx, request.query, consumer)
+	} else {
+		err = session.Tenant(request.tenant, request.tenantID).Watch(ctx, request.query, consumer)
+	}
+	if err != nil && ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
+}
+
+// pollMemory charges the polls of one watch, and their responses until the consumer has read them.
+type pollMemory struct {
+	call  *callMemory
+	mutex sync.Mutex
+	// pages has the reservations of large responses.
+	pages map[*admission.Reservation]bool
+}
+
+func (m *pollMemory) reserve(byteCount int64) (release func(), err error) {
+	if byteCount <= admission.SmallBytes {
+		small := m.call.account.Small.NewReservation(m.call.owner.WithClass(admission.OpenStreams), nil)
+		if !small.TryResize(byteCount) {
+			return nil, small.DescribeShortage(byteCount)
+		}
+		return small.Release, nil
+	}
+	page := new(m.call.account.Calls.NewReservation(m.call.owner, m.call.connection))
+	if !page.TryResize(byteCount) {
+		return nil, page.DescribeShortage(byteCount)
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.pages[page] = true
+	return func() {
+		page.Release()
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		delete(m.pages, page)
+	}, nil
+}
+
+func (m *pollMemory) isNeeded() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for page := range m.pages {
+		if page.IsNeeded() {
+			return true
+		}
+	}
+	return m.call.isNeeded()
+}
