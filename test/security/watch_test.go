@@ -40,7 +40,7 @@ func TestRevocationEndsAWatchOnEveryInterface(t *testing.T) {
 
 	var keys []string
 	var watchErr error
-	for event, err := range f.connect(credentials).OpenTenant(own).Watch(f.ctx, client.WatchQuery{Since: own.CreatedAt}) {
+	for event, err := range f.connect(credentials).OpenTenant(own).Watch(f.ctx, client.WatchQuery{}) {
 		if watchErr = err; event.Type == client.EventResolved && keys == nil {
 			keys = []string{}
 			f.putKey(other, "foreign")
@@ -80,7 +80,7 @@ func TestOnlyReadAllWatchesAllTenantsAndSeesNoToken(t *testing.T) {
 			break
 		}
 	}
-	require.Equal(t, []client.EventType{client.EventTenantCreated}, types)
+	require.ElementsMatch(t, []client.EventType{client.EventTenantCreated, client.EventPut}, types, "the tenant and its one key")
 
 	cursor := f.openWatch(readAll, "/v1/watch", "{}").Cursor
 	for _, query := range []client.WatchQuery{{}, {Since: own.CreatedAt}, {Cursor: cursor}} {
@@ -126,7 +126,10 @@ func TestTenantTokenWatchesNoOtherTenantOfItsName(t *testing.T) {
 	stream.RequireEnd()
 
 	stream = f.openWatch(secondToken, ownPath+"/watch", fmt.Sprintf(`{"since": "%d"}`, first.CreatedAt))
-	require.Equal(t, "second", string(stream.SkipResolved().Key))
+	for event := (harness.WatchEvent{}); string(event.Key) != "second"; {
+		event = stream.SkipResolved()
+		require.EqualValues(t, second.ID, event.TenantID)
+	}
 	for cursor, credentials := range map[string]clientauth.Credentials{firstCursor: secondToken, stream.Cursor: firstToken} {
 		code, _ := f.sendHTTP(f.Nodes[0], credentials, fmt.Sprintf(`POST %s/watch {"cursor":%q}`, ownPath, cursor))
 		require.Equal(t, "history_changed", code)
