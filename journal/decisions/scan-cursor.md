@@ -17,7 +17,9 @@ The cursor is opaque, is bound to the tenant's name and the key range, and has a
 An older node ignores an unknown gRPC field, and would answer `unchecked_since` with a full scan. A gRPC request may therefore carry both fields with one value.
 A Go client of an earlier release builds its own shard requests, so no node can refuse its `Since`.
 
-## The evidence today: a checksum
+## The first evidence: a checksum
+
+Lineages have replaced it, before any release had it.
 
 The cursor has the timestamp, the tenant ID and the sum that exports already use: a hash of each visible version's key, timestamp and request ID. The page token carries both running sums, and the last page compares.
 No node stores or sends anything new, so this works beside cluster version 3, and across splits, merges and moves. It needs no cluster ID, since another cluster has other request IDs.
@@ -31,19 +33,16 @@ It is exact in the useful direction too: a rollback that leaves the range as the
 
 A restore and a rebuild raise the watermark above every earlier timestamp, so their cursors fail with `below_watermark`, which is also 410 and has the same remedy. Telling the two apart would need a record that neither keeps.
 
-## The evidence later: lineage
+## The evidence now: lineage
 
-This part is a design, and is neither built nor modelled. A scan that costs in proportion to its changes cannot compute the sum, so it needs evidence of kind 2:
+A [watch](watch.md) cannot compute a sum for each event, so it needed the lineages of rule W3, and scans now use the same cursor. The checksum's cursor was deleted.
 
-- Each floor entry (T4), split and merge starts a random *lineage ID* in the shard's state, and closes the previous one with the stamps before and after that entry. Shards inherit the closed records until the watermark passes them. A rebuild drops all.
-- A scan or watch response has the shard's lineage ID and applied stamp. The cursor lists, for each key span, these two and a timestamp, at about 50 bytes a shard. The page token collects them as it now collects the sums.
-- A shard accepts a span if its ID is open, or was closed with a first stamp at or above the cursor's stamp and a second at or above its timestamp. After a rollback every shard elects a leader, so the ID is unknown or was closed too early.
-- A failure then comes on the first page that reaches the shard, and any scan can return a cursor at no cost. `with_cursor` becomes redundant, and stays accepted.
-- A cursor of kind 1 is verified once by its sum, and answered with one of kind 2. Until cluster version 4 is active, scans keep returning kind 1.
-
-Lineage was not built now because it changes the shard's stored state, splits and merges, and is worth that only with the iterator that skips unchanged keys.
+- A scan's response has the shard's lineage ID and applied timestamp. The page token collects them for each key span, and each request ends at the end of its span in the base cursor.
+- A failure comes on the first page that reaches the shard. A cursor costs no read of unchanged keys, also after a restart.
+- The price is that a cursor needs cluster version 4 and a leader, and grows with the number of shards. A rollback that leaves the range as the consumer has it can now invalidate the cursor.
+- A restore gives `history_changed`, because the new cluster has none of the lineages.
 
 ## Tests
 
-`TestScanSinceDetectsARollback` rolls back three real nodes, and expects the error from Go, HTTP, gRPC and the command, but none for a cursor from before the copy. The safeguard `cursor-checksum` removes the comparison.
+`TestScanSinceDetectsARollback` rolls back three real nodes, and expects the error from Go, HTTP, gRPC and the command, but none for a cursor from before the copy. The safeguard `W3-lineage` removes the comparison.
 The opposite error is a refusal without a rollback. The simulator and the probe of `chaos` follow cursors through their faults, and the checker reports any `history_changed`.
