@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -32,6 +33,7 @@ func (b *parcelBenchmark) compareWatches(ctx context.Context) error {
 		return err
 	}
 	defer store.Close()
+	debug.SetGCPercent(loadGCPercent) // This process shares the cores of the load, and has two goroutines for each tenant.
 	var ratios, latencies, lags []float64
 	areLimitsMet := true
 	for round, warmup := 0, b.spec.Warmup; round < b.watchRoundCount; round, warmup = round+1, watchWarmup {

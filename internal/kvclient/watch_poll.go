@@ -28,7 +28,6 @@ type pollResult struct {
 	part     *watchPart
 	plan     pollPlan
 	response *wire.Response
-	duration time.Duration
 	// release, unless it is nil, frees the response's memory.
 	release func()
 }
@@ -69,7 +68,7 @@ func (q *resultQueue) take(ctx context.Context, runtime task.Runtime, spare []po
 // pollDelay precedes a poll. The zero value is none.
 type pollDelay struct {
 	duration time.Duration
-	// isAligned ends the delay at a multiple of duration, so that the polls of all parts share their frames.
+	// isAligned ends the delay at a multiple of duration, so that the polls of all parts and watches share their frames.
 	isAligned bool
 }
 
@@ -114,9 +113,8 @@ func (w *watcher) startPoll(ctx context.Context, part *watchPart, delay pollDela
 		} else if delay.duration > 0 {
 			_ = runtime.Sleep(ctx, delay.duration)
 		}
-		result, sentAt := pollResult{part: part, plan: plan}, runtime.Now()
+		result := pollResult{part: part, plan: plan}
 		result.response, result.release = w.sendPoll(ctx, request)
-		result.duration = runtime.Now().Sub(sentAt)
 		w.results.add(result)
 	})
 }

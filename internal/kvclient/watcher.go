@@ -215,14 +215,15 @@ func (w *watcher) advancePart(result pollResult) {
 	w.session.Observe(hlc.Timestamp(response.Timestamp))
 	part.advance(result.plan, response)
 	part.backoff.Reset()
-	if response.Route != nil {
+	switch {
+	case response.Route != nil:
 		for _, piece := range part.regroup(response.Route.Shard.Span()) {
 			w.ready = append(w.ready, readyPart{watchPart: piece})
 		}
-	} else if len(response.Items) > 0 && !part.needsPage && result.duration < w.query.MaxDelay {
-		w.ready = append(w.ready, readyPart{part, pollDelay{duration: w.query.MaxDelay, isAligned: true}})
-	} else {
+	case part.needsPage:
 		w.ready = append(w.ready, readyPart{watchPart: part})
+	default:
+		w.ready = append(w.ready, readyPart{part, pollDelay{duration: w.query.MaxDelay, isAligned: true}})
 	}
 }
 

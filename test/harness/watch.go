@@ -54,9 +54,11 @@ func (s *WatchStream) ReadEvent() (event WatchEvent) {
 
 // SkipResolved returns the next event of another type than resolved.
 func (s *WatchStream) SkipResolved() (event WatchEvent) {
-	for event = s.ReadEvent(); event.Type == "resolved"; event = s.ReadEvent() {
+	for {
+		if event = s.ReadEvent(); event.Type != "resolved" {
+			return event
+		}
 	}
-	return event
 }
 
 // RequireResolved requires that only resolved events follow until one reaches timestamp.

@@ -1,6 +1,6 @@
 package main
 
-// readSafeguards guard current multi-gets (T13).
+// readSafeguards guard current multi-gets (T13) and cached checksums.
 var readSafeguards = []safeguard{
 	{
 		name: "T13-check", guard: inSimulation("TestMultiGetShowsUnrelatedWritesInTheirRealOrder"), expected: `current-reads violated.*a current multi-get showed`,
@@ -17,5 +17,9 @@ var readSafeguards = []safeguard{
 	{
 		name: "T13-hold-limit", guard: inSimulation("TestRenewedHoldsDelayAWriteOnlyOnce"), expected: `readers have starved a writer`,
 		edits: []edit{replace("if call.heldUntil == 0 {", "if now < call.Deadline-time.Second {")},
+	},
+	{
+		name: "checksum-cache-watermark", guard: test{"internal/storage/mvcc", "TestCachedChecksumBelowTheWatermarkIsNotUsed"}, expected: `the sweep has changed a checksum`,
+		edits: []edit{replace("segment.at >= s.Watermark", "true")},
 	},
 }
