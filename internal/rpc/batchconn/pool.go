@@ -48,6 +48,7 @@ func WithSeparateConnection(ctx context.Context) context.Context {
 // Pool is a router.Caller with one connection for each connectionKey. It is safe for concurrent use.
 type Pool struct {
 	config Config
+	local  *localCaller
 	// ctx is canceled by Close.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -60,7 +61,7 @@ type Pool struct {
 
 // NewPool returns a pool that connects on first use.
 func NewPool(config Config) *Pool {
-	pool := &Pool{config: config}
+	pool := &Pool{config: config, local: newLocalCaller(config.Local)}
 	pool.ctx, pool.cancel = context.WithCancel(context.Background())
 	pool.connections.Store(&map[connectionKey]*connection{})
 	return pool
@@ -72,7 +73,7 @@ func (p *Pool) Call(ctx context.Context, address string, request *wire.Request) 
 		if len(request.Value) > maxBatchBytes {
 			router.GetLargeBatch(ctx).Decide(true)
 		}
-		return p.callLocal(ctx, request)
+		return p.local.call(ctx, request)
 	}
 	size := request.SizeVT()
 	if size > maxSentBytes || len(request.Steps) > maxSentSteps { // The node would end the stream, with the other calls on it.
@@ -104,17 +105,6 @@ func (p *Pool) Call(ctx context.Context, address string, request *wire.Request) 
 func (p *Pool) needsSeparateConnection(ctx context.Context, request *wire.Request) bool {
 	isNodeCall := p.config.Local != nil && !request.IsRateLimited() && request.Operation != wire.Operation_OPERATION_PING
 	return isNodeCall || ctx.Value(separateConnectionKey{}) != nil
-}
-
-func (p *Pool) callLocal(ctx context.Context, request *wire.Request) (*wire.Response, error) {
-	responses := make(chan *wire.Response, 1)
-	p.config.Local([]*wire.Request{request.CloneVT()}, func(response *wire.Response) { responses <- response })
-	select {
-	case response := <-responses:
-		return response, nil
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
 }
 
 // addConnection returns nil after Close.
