@@ -9,6 +9,7 @@ package task
 import (
 	"context"
 	"math/rand/v2"
+	"runtime"
 	"sync/atomic"
 	"time"
 )
@@ -65,12 +66,22 @@ func RunParallelGrowing(runtime Runtime, count int, getConcurrency func(remainin
 	for taskCount, hasMore := 1, true; hasMore; hasMore = runNext() {
 		for concurrency := min(count, getConcurrency(max(count-int(next.Load()), 0))); taskCount < concurrency; taskCount++ {
 			group.Go(func() {
+				growStack()
 				for runNext() {
 				}
 			})
 		}
 	}
 	group.Wait()
+}
+
+// growStack enlarges a new goroutine's stack for a request in one step. The runtime would double it
+// repeatedly from deep in the call, and adjusting those frames takes as long as the request itself.
+//
+//go:noinline
+func growStack() {
+	var frame [6 << 10]byte
+	runtime.KeepAlive(&frame)
 }
 
 // System is the Runtime of a real process.
