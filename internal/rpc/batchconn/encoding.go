@@ -1,7 +1,9 @@
 package batchconn
 
 import (
+	"bytes"
 	"fmt"
+	"slices"
 	"sync"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -16,6 +18,8 @@ const (
 	frameOverheadBytes = 64
 	// maxSentBytes and maxSentSteps bound a call.
 	maxSentBytes, maxSentSteps = wire.MaxMessageBytes - frameOverheadBytes, batchwire.MaxRequestFields - 256
+	// A response above maxCopiedFieldsBytes is copied as a whole. That saves a page two allocations for each item.
+	maxCopiedFieldsBytes = 8 << 10
 	// These are the numbers of RequestBatch.requests and ResponseBatch.chunk.
 	requestsField, chunkField protowire.Number = 1, 2
 )
@@ -42,45 +46,61 @@ func appendRequestField(batch []byte, request *wire.Request, size int) []byte {
 // partialResponses holds the chunks of each incomplete response of a stream, by its ID.
 type partialResponses map[uint64][]byte
 
-// decodeFrame is decodeResponses for a frame that may be a chunk. batch is empty until that completes its response.
-func (p partialResponses) decodeFrame(frame []byte, batch *wire.ResponseBatch) (reusable []byte, err error) {
+// decodeFrame replaces the content of batch with the responses that frame completes. They do not alias frame.
+func (p partialResponses) decodeFrame(frame []byte, batch *wire.ResponseBatch) error {
+	*batch = wire.ResponseBatch{Responses: batch.Responses[:0]}
 	if field, _, _ := protowire.ConsumeTag(frame); field != chunkField {
 		return decodeResponses(frame, batch)
 	}
-	*batch = wire.ResponseBatch{Responses: batch.Responses[:0]}
 	if err := batch.UnmarshalVTUnsafe(frame); err != nil {
-		return nil, err
+		return err
 	}
 	chunk := batch.Chunk
+	*batch = wire.ResponseBatch{Responses: batch.Responses[:0]}
 	data := p[chunk.Id]
 	if receivedBytes := len(data) + len(chunk.Data); receivedBytes > int(chunk.TotalBytes) || chunk.TotalBytes > wire.MaxMessageBytes {
-		return nil, fmt.Errorf("the chunks of response %d have %d of %d bytes; the limit is %d", chunk.Id, receivedBytes, chunk.TotalBytes, wire.MaxMessageBytes)
+		return fmt.Errorf("the chunks of response %d have %d of %d bytes; the limit is %d", chunk.Id, receivedBytes, chunk.TotalBytes, wire.MaxMessageBytes)
 	}
 	if data == nil {
 		data = make([]byte, 0, chunk.TotalBytes)
 	}
-	if p[chunk.Id] = append(data, chunk.Data...); len(p[chunk.Id]) == int(chunk.TotalBytes) {
-		_, err = decodeResponses(p[chunk.Id], batch)
-		delete(p, chunk.Id)
+	if data = append(data, chunk.Data...); len(data) < int(chunk.TotalBytes) {
+		p[chunk.Id] = data
+		return nil
 	}
-	return frame, err
+	delete(p, chunk.Id)
+	return decodeInPlace(data, batch)
 }
 
-// decodeResponses replaces the content of batch, and returns frame if the caller may reuse it, or nil. Each value gets its
-// own allocation, so that a caller who keeps one does not pin a whole batch. Only the items of a large page alias frame.
-func decodeResponses(frame []byte, batch *wire.ResponseBatch) (reusable []byte, err error) {
-	*batch = wire.ResponseBatch{Responses: batch.Responses[:0]}
-	if cap(frame) <= 2*maxBatchBytes {
-		return frame, batch.UnmarshalVT(frame)
+// decodeResponses appends the responses of frame to batch. No two share an allocation, so that a caller who keeps a value does not pin a whole batch.
+func decodeResponses(frame []byte, batch *wire.ResponseBatch) (err error) {
+	for len(frame) > 0 && err == nil {
+		_, _, length := protowire.ConsumeField(frame)
+		switch {
+		case length < 0:
+			return protowire.ParseError(length)
+		case length <= maxCopiedFieldsBytes:
+			err = batch.UnmarshalVT(frame[:length])
+		default:
+			err = decodeInPlace(bytes.Clone(frame[:length]), batch)
+		}
+		frame = frame[length:]
 	}
-	if err := batch.UnmarshalVTUnsafe(frame); err != nil {
-		return nil, err
+	return err
+}
+
+// decodeInPlace takes over data, and appends its responses to batch. Only their values and items alias data, because the other fields may be cached.
+func decodeInPlace(data []byte, batch *wire.ResponseBatch) error {
+	var decoded wire.ResponseBatch
+	if err := decoded.UnmarshalVTUnsafe(data); err != nil {
+		return err
 	}
-	for index, response := range batch.Responses {
-		items := response.Items
-		response.Items = nil
-		batch.Responses[index] = response.CloneVT()
-		batch.Responses[index].Items = items
+	for _, aliased := range decoded.Responses {
+		value, items := aliased.Value, aliased.Items
+		aliased.Value, aliased.Items = nil, nil
+		response := aliased.CloneVT()
+		response.Value, response.Items = slices.Clip(value), items
+		batch.Responses = append(batch.Responses, response)
 	}
-	return nil, nil
+	return nil
 }

@@ -2,6 +2,7 @@ package batchconn
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -15,14 +16,21 @@ func TestDecodedResponsesSurviveTheReuseOfTheirFrame(t *testing.T) {
 		sent := &wire.ResponseBatch{Responses: []*wire.Response{{Value: value}, {Items: []*wire.Item{{Value: value}}, ResumeKey: []byte("next")}}}
 		expected, err := sent.MarshalVT()
 		require.NoError(t, err)
-		batch := &wire.ResponseBatch{}
-		reusable, err := decodeResponses(bytes.Clone(expected), batch)
-		require.NoError(t, err)
-		clear(reusable)
-		actual, err := batch.MarshalVT()
-		require.NoError(t, err)
-		require.Equal(t, expected, actual)
+		for _, frame := range [][]byte{bytes.Clone(expected), encodeChunk(1, len(expected), expected)} {
+			batch := &wire.ResponseBatch{}
+			require.NoError(t, partialResponses{}.decodeFrame(frame, batch))
+			clear(frame)
+			require.Equal(t, expected, wire.Marshal(batch))
+		}
 	}
+}
+
+func TestItemsOfAPageShareOneCopy(t *testing.T) {
+	const itemCount = 100
+	page := &wire.Response{Items: slices.Repeat([]*wire.Item{{Key: []byte("key"), Value: make([]byte, 1024)}}, itemCount)}
+	frame, batch := wire.Marshal(&wire.ResponseBatch{Responses: []*wire.Response{page}}), &wire.ResponseBatch{}
+	allocationCount := testing.AllocsPerRun(10, func() { require.NoError(t, partialResponses{}.decodeFrame(frame, batch)) })
+	require.Less(t, allocationCount, 1.5*itemCount)
 }
 
 func encodeChunk(id uint64, totalBytes int, data []byte) []byte {
@@ -31,7 +39,7 @@ func encodeChunk(id uint64, totalBytes int, data []byte) []byte {
 
 func TestChunksBeyondTheirTotalAreRefused(t *testing.T) {
 	for _, frame := range [][]byte{encodeChunk(1, 2, make([]byte, 3)), encodeChunk(1, wire.MaxMessageBytes+1, nil)} {
-		_, err := partialResponses{}.decodeFrame(frame, &wire.ResponseBatch{})
+		err := partialResponses{}.decodeFrame(frame, &wire.ResponseBatch{})
 		require.ErrorContains(t, err, "the chunks of response 1")
 	}
 }
@@ -43,7 +51,7 @@ func FuzzDecodeFrame(f *testing.F) {
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		partial := partialResponses{}
 		for _, frame := range [][]byte{first, second} {
-			if _, err := partial.decodeFrame(frame, &wire.ResponseBatch{}); err != nil {
+			if err := partial.decodeFrame(frame, &wire.ResponseBatch{}); err != nil {
 				return
 			}
 		}

@@ -124,8 +124,11 @@ func (c *connection) receiveBatches(stream *framing.Stream) (err error) {
 		if frame, err = stream.ReadFrame(frame); err != nil {
 			return err
 		}
-		if frame, err = partial.decodeFrame(frame, batch); err != nil {
+		if err = partial.decodeFrame(frame, batch); err != nil {
 			return fmt.Errorf("decode a batch of responses: %w", err)
+		}
+		if cap(frame) > 2*maxBatchBytes {
+			frame = nil
 		}
 		buffer = c.deliverResponses(batch.Responses, buffer)
 		clear(batch.Responses)
