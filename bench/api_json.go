@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"github.com/driftproof/driftproof/client"
+	"github.com/driftproof/driftproof/internal/security/clientauth"
 	"github.com/driftproof/driftproof/internal/server/apijson"
 )
 
@@ -29,13 +30,16 @@ type jsonCall struct {
 // jsonAPI sends a call over HTTP or through the CLI, which return the same documents.
 type jsonAPI func(context.Context, jsonCall) ([]byte, error)
 
-func newHTTPAPI(address string, connectionCount int) jsonAPI {
-	httpClient := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: connectionCount}}
+func newHTTPAPI(address string, connectionCount int, credentials clientauth.Credentials) jsonAPI {
+	httpClient := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: connectionCount, TLSClientConfig: credentials.TLS}}
 	return func(ctx context.Context, call jsonCall) ([]byte, error) {
 		method, path, _ := strings.Cut(call.request, " ")
-		request, err := http.NewRequestWithContext(ctx, method, "http://"+address+"/v1"+path, bytes.NewReader(call.body))
+		request, err := http.NewRequestWithContext(ctx, method, credentials.FormatURL(address, "/v1"+path), bytes.NewReader(call.body))
 		if err != nil {
 			return nil, err
+		}
+		if credentials.Token != "" {
+			request.Header.Set("Authorization", "Bearer "+credentials.Token)
 		}
 		if call.ifMatch != "" {
 			request.Header.Set("If-Match", strconv.Quote(call.ifMatch))
@@ -53,12 +57,16 @@ func newHTTPAPI(address string, connectionCount int) jsonAPI {
 	}
 }
 
-func newCLIAPI(binary, endpoint string) jsonAPI {
+func newCLIAPI(binary, endpoint string, source clientauth.CredentialSource) jsonAPI {
+	flags := []string{"--endpoints", endpoint}
+	if source.CAFile != "" {
+		flags = append(flags, "--ca-file", source.CAFile, "--token-file", source.TokenFile)
+	}
 	return func(ctx context.Context, call jsonCall) ([]byte, error) {
 		if call.command == "" {
 			return nil, errors.ErrUnsupported
 		}
-		command := exec.CommandContext(ctx, binary, append(strings.Fields(call.command), "--endpoints", endpoint)...)
+		command := exec.CommandContext(ctx, binary, append(strings.Fields(call.command), flags...)...)
 		command.Stdin = bytes.NewReader(call.body)
 		output, err := command.Output()
 		if failure, hasExited := errors.AsType[*exec.ExitError](err); hasExited {

@@ -23,9 +23,9 @@ import (
 const (
 	// maxStepBytes bounds the values of one step, and so its calls.
 	maxStepBytes = 64 << 20
-	// A step has at most serialCallCount calls from one caller, and concurrentCallCount from many.
-	serialCallCount, concurrentCallCount = 200, 10_000
-	// maxCatalogCallCount replaces concurrentCallCount in the steps on tenants and snapshots.
+	// A step has at most serialCallCount calls from one caller.
+	serialCallCount = 200
+	// maxCatalogCallCount replaces --calls in the steps on tenants and snapshots.
 	maxCatalogCallCount = 1000
 	// slowCallDivisor reduces the calls of a step that starts processes, and again of one that lists tenants.
 	slowCallDivisor = 20
@@ -39,10 +39,11 @@ const (
 
 type interfacesBenchmark struct {
 	*rig
-	interfaceNames                     []string
-	valueSizes                         []int
-	callerCount, tenantCount, keyBytes int
-	target                             *servers
+	interfaceNames         []string
+	valueSizes             []int
+	callerCount, callCount int
+	tenantCount, keyBytes  int
+	target                 *servers
 	// randomBytes holds all values.
 	randomBytes []byte
 }
@@ -56,6 +57,8 @@ func newInterfacesCommand() *cobra.Command {
 	flags.IntSliceVar(&b.valueSizes, "value-bytes", []int{100, 64 << 10, client.MaxValueBytes}, "value sizes")
 	flags.IntVar(&b.keyBytes, "key-bytes", 16, "key size")
 	flags.IntVar(&b.callerCount, "callers", 64, "callers of the second pass; the first has one")
+	flags.IntVar(&b.callCount, "calls", 10_000, "most calls in a step of the second pass")
+	flags.BoolVar(&b.isSecure, "secure", false, "use TLS and a token")
 	flags.IntVar(&b.tenantCount, "tenants", 9000, "tenants that exist beforehand")
 	return command
 }
@@ -64,24 +67,30 @@ func (b *interfacesBenchmark) run(ctx context.Context, target *servers) error {
 	if b.keyBytes < minKeyBytes || slices.ContainsFunc(b.valueSizes, func(size int) bool { return size < 1 || size > client.MaxValueBytes }) {
 		return fmt.Errorf("--key-bytes is %d and --value-bytes is %d, expected at least %d and 1 to %d", b.keyBytes, b.valueSizes, minKeyBytes, client.MaxValueBytes)
 	}
-	if err := errors.Join(checkPositive("callers", b.callerCount), checkPositive("tenants", b.tenantCount)); err != nil {
+	if err := errors.Join(checkPositive("callers", b.callerCount), checkPositive("calls", b.callCount), checkPositive("tenants", b.tenantCount)); err != nil {
 		return err
 	}
-	connection, err := client.Connect(ctx, target.endpoints)
+	source := target.getCredentialSource()
+	credentials, err := source.Load()
+	if err != nil {
+		return err
+	}
+	connection, err := client.Connect(ctx, target.endpoints, client.WithTLS(credentials.TLS), client.WithToken(credentials.Token))
 	if err != nil {
 		return err
 	}
 	defer connection.Close()
-	channel, err := grpc.NewClient(target.endpoints[0], grpc.WithTransportCredentials(insecure.NewCredentials()),
-		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxStepBytes)))
+	channel, err := grpc.NewClient(target.endpoints[0], append([]grpc.DialOption{
+		grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxStepBytes)),
+	}, credentials.DialOptions()...)...)
 	if err != nil {
 		return err
 	}
 	defer channel.Close()
-	cli := newCLIAPI(b.binary, target.endpoints[0])
+	cli := newCLIAPI(b.binary, target.endpoints[0], source)
 	apis := map[string]api{
 		"go": &clientAPI{connection: connection}, "grpc": grpcAPI{pb.NewDriftproofClient(channel)},
-		"http": newHTTPAPI(target.cluster.Nodes[0].HTTPAddress, b.callerCount), "cli": cli,
+		"http": newHTTPAPI(target.cluster.Nodes[0].HTTPAddress, b.callerCount, credentials), "cli": cli,
 	}
 	if _, err := createDataset(ctx, connection, "listed", b.tenantCount, 1); err != nil {
 		return err
@@ -109,9 +118,9 @@ func (b *interfacesBenchmark) run(ctx context.Context, target *servers) error {
 }
 
 func (b *interfacesBenchmark) measureInterface(ctx context.Context, name string, a api) error {
-	for _, pass := range []struct{ callCount, callerCount int }{{serialCallCount, 1}, {concurrentCallCount, b.callerCount}} {
+	for _, pass := range []struct{ callCount, callerCount int }{{serialCallCount, 1}, {b.callCount, b.callerCount}} {
 		if name == "cli" {
-			pass.callCount /= slowCallDivisor
+			pass.callCount = max(pass.callCount/slowCallDivisor, 1)
 		}
 		for _, valueBytes := range b.valueSizes {
 			callCount := min(pass.callCount, maxStepBytes/max(valueBytes, b.keyBytes))

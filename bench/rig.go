@@ -16,6 +16,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
 
+	"github.com/driftproof/driftproof/internal/security/clientauth"
 	"github.com/driftproof/driftproof/internal/testing/faults"
 	"github.com/driftproof/driftproof/internal/tools/localcluster"
 )
@@ -207,6 +208,11 @@ func (r *rig) startServers(ctx context.Context, store storeName) (*servers, erro
 			_ = os.RemoveAll(directory) // The removal of rig.directory reports what is left.
 		},
 	}, nil
+}
+
+// getCredentialSource names the files of a Driftproof cluster's administrator. They are empty unless it is secured.
+func (s *servers) getCredentialSource() clientauth.CredentialSource {
+	return clientauth.CredentialSource{CAFile: s.cluster.Security.CAFile, TokenFile: s.cluster.Security.AdminTokenFile}
 }
 
 // setFaults applies settings to every Driftproof node.

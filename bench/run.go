@@ -46,7 +46,7 @@ func (r *rig) startLoad(ctx context.Context, target *servers, spec loadSpec) (_ 
 	spec.Store, spec.Endpoints, spec.Retention = target.store, target.endpoints, r.retention
 	spec.Seed, spec.ProcessCount = rand.Uint64(), min(r.loadProcessCount, spec.Concurrency)
 	if r.isSecure {
-		spec.Credentials = clientauth.CredentialSource{CAFile: target.cluster.Security.CAFile, TokenFile: target.cluster.Security.AdminTokenFile}
+		spec.Credentials = target.getCredentialSource()
 	}
 	spec.RunID = strconv.FormatUint(spec.Seed, 36)
 	session := &loadSession{rig: r, target: target}
