@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/reflection"
+	"google.golang.org/grpc/tap"
 
 	pb "github.com/driftproof/driftproof/api/driftproof/v1"
 	"github.com/driftproof/driftproof/internal/base/hlc"
@@ -25,8 +26,13 @@ func NewGRPCServer(config Config, options ...grpc.ServerOption) *grpc.Server {
 	if config.Authenticator != nil {
 		guard := grpcGuard{config.Authenticator}
 		unary, streams = slices.Insert(unary, 0, guard.serveUnary), slices.Insert(streams, 0, guard.serveStream)
-		options = append(options, grpc.InTapHandle(checkMethod))
 	}
+	options = append(options, grpc.InTapHandle(func(ctx context.Context, info *tap.Info) (context.Context, error) {
+		if ctx = attachCallHeaders(ctx, info.Header); config.Authenticator == nil {
+			return ctx, nil
+		}
+		return checkMethod(ctx, info)
+	}))
 	if config.InjectFaults != nil {
 		unary = append(unary, config.InjectFaults)
 	}

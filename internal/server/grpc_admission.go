@@ -5,7 +5,6 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/mem"
-	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
 
 	"github.com/driftproof/driftproof/internal/admission"
@@ -123,7 +122,7 @@ func admitCall(ctx context.Context, config *Config, class admission.Class) (*cal
 	if config.Authenticator == nil {
 		return reserveCall(ctx, config, nil, class, 0)
 	}
-	canceled, cancel := context.WithCancel(ctx)
+	canceled, cancel := context.WithCancel(context.WithoutCancel(ctx)) // A child of ctx would allocate its list of children.
 	cancel()
 	if principal, err := AuthorizeStream(canceled, config.Authenticator, auth.AccessAuthenticated); err == nil { // It has not asked the catalog.
 		return reserveCall(ctx, config, principal, class, 0)
@@ -144,15 +143,9 @@ func admitCall(ctx context.Context, config *Config, class admission.Class) (*cal
 }
 
 func reserveCall(ctx context.Context, config *Config, principal *auth.Principal, class admission.Class, byteCount int64) (*callMemory, error) {
-	headers, _ := metadata.FromIncomingContext(ctx)
-	for name, values := range headers {
-		for _, value := range values {
-			byteCount += int64(headerOverheadBytes + len(name) + len(value))
-		}
-	}
 	caller, _ := peer.FromContext(ctx)
 	memory := newCallMemory(config.Account, connlimit.FindConnection(caller.LocalAddr), principal, "", class)
-	if err := memory.reserveBase(admission.GoroutineBytes + byteCount); err != nil {
+	if err := memory.reserveBase(admission.GoroutineBytes + getCallHeaders(ctx).byteCount + byteCount); err != nil {
 		return nil, convertToGRPCError(err)
 	}
 	return memory, nil

@@ -17,12 +17,41 @@ var headerFields = []struct{ key, field string }{
 	{"driftproof-after", "after"}, {"idempotency-key", "idempotency_key"}, {"if-match", "if_match"}, {"if-none-match", "if_absent"},
 }
 
+// callHeaders is what a call needs of its metadata. Package metadata would copy or search the whole map for each question.
+type callHeaders struct {
+	// byteCount is the metadata's memory.
+	byteCount int64
+	// misplacedError is not nil if the call has one of headerFields.
+	misplacedError error
+}
+
+type callHeadersKey struct{}
+
+// attachCallHeaders returns ctx with the summary of headers, for getCallHeaders.
+func attachCallHeaders(ctx context.Context, headers metadata.MD) context.Context {
+	summary := &callHeaders{}
+	for name, values := range headers {
+		for _, value := range values {
+			summary.byteCount += int64(headerOverheadBytes + len(name) + len(value))
+		}
+	}
+	for _, header := range headerFields {
+		if len(headers[header.key]) > 0 {
+			summary.misplacedError = wire.InvalidArgumentf("metadata %s is not supported; set the request's field %s", header.key, header.field)
+			break
+		}
+	}
+	return context.WithValue(ctx, callHeadersKey{}, summary)
+}
+
+func getCallHeaders(ctx context.Context) *callHeaders {
+	return ctx.Value(callHeadersKey{}).(*callHeaders)
+}
+
 // validateCall refuses input that gRPC would drop, and whose loss would change what request means.
 func validateCall(ctx context.Context, request proto.Message) error {
-	for _, header := range headerFields {
-		if len(metadata.ValueFromIncomingContext(ctx, header.key)) > 0 {
-			return wire.InvalidArgumentf("metadata %s is not supported; set the request's field %s", header.key, header.field)
-		}
+	if err := getCallHeaders(ctx).misplacedError; err != nil {
+		return err
 	}
 	switch batch := request.(type) {
 	case *pb.WriteBatchRequest:

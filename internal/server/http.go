@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	jsonv2 "github.com/go-json-experiment/json"
@@ -197,24 +198,33 @@ func convertToHTTPError(err error) response {
 	return result
 }
 
+var documentBuffers = sync.Pool{New: func() any { return &bytes.Buffer{} }}
+
+func recycleDocumentBuffer(buffer *bytes.Buffer) {
+	if buffer.Reset(); buffer.Cap() <= maxBufferedBytes {
+		documentBuffers.Put(buffer)
+	}
+}
+
 func writeResponse(writer http.ResponseWriter, result response) {
 	body, contentType := result.value, "application/octet-stream"
 	if result.isStreamed {
 		contentType = "application/json"
 	} else if result.document != nil {
-		var encoded bytes.Buffer
-		if err := json.NewEncoder(&encoded).Encode(result.document); err != nil {
+		encoded := documentBuffers.Get().(*bytes.Buffer)
+		defer recycleDocumentBuffer(encoded)
+		if err := json.NewEncoder(encoded).Encode(result.document); err != nil {
 			panic(fmt.Sprintf("encode %T: %v", result.document, err)) // Every document type is encodable.
 		}
 		body, contentType = encoded.Bytes(), "application/json"
 	}
 	header := writer.Header()
-	header.Set("Content-Type", contentType)
+	header["Content-Type"] = []string{contentType}
 	if !result.isStreamed {
-		header.Set("Content-Length", strconv.Itoa(len(body)))
+		header["Content-Length"] = []string{strconv.Itoa(len(body))}
 	}
 	if result.timestamp != 0 {
-		header.Set(timestampHeader, result.timestamp.String())
+		header[timestampHeader] = []string{result.timestamp.String()}
 	}
 	if result.version != 0 {
 		header["ETag"] = []string{`"` + result.version.String() + `"`} // Set would spell it Etag.

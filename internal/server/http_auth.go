@@ -72,8 +72,10 @@ func checkOrigin(request *http.Request) error {
 	case site == "same-origin" || site == "none":
 		return nil
 	case site == "":
-		origin, err := url.Parse(header.Get("Origin"))
-		if len(header["Origin"]) == 0 || (err == nil && origin.Host != "" && origin.Host == request.Host) {
+		if len(header["Origin"]) == 0 {
+			return nil
+		}
+		if origin, err := url.Parse(header.Get("Origin")); err == nil && origin.Host != "" && origin.Host == request.Host {
 			return nil
 		}
 		return wire.Errorf(wire.Code_CODE_PERMISSION_DENIED,
@@ -85,12 +87,19 @@ func checkOrigin(request *http.Request) error {
 	return wire.Errorf(wire.Code_CODE_PERMISSION_DENIED, "the Sec-Fetch-Site header shows a request from a web page of another origin")
 }
 
-// setSecurityHeaders keeps a response from being cached, reinterpreted, or embedded in another origin's page.
+// securityHeaders keep a response from being cached, reinterpreted, or embedded in another origin's page. All responses share the slices.
+var securityHeaders = []struct {
+	name   string
+	values []string
+}{
+	{"X-Content-Type-Options", []string{"nosniff"}}, {"Cache-Control", []string{"no-store"}},
+	{"X-Frame-Options", []string{"DENY"}}, {"Cross-Origin-Resource-Policy", []string{"same-origin"}},
+}
+
 func setSecurityHeaders(header http.Header) {
-	header.Set("X-Content-Type-Options", "nosniff")
-	header.Set("Cache-Control", "no-store")
-	header.Set("X-Frame-Options", "DENY")
-	header.Set("Cross-Origin-Resource-Policy", "same-origin")
+	for _, security := range securityHeaders {
+		header[security.name] = security.values
+	}
 }
 
 // authenticationChallenges make a browser ask for the token as a password.

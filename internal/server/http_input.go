@@ -61,9 +61,20 @@ type input struct {
 
 // parseInput refuses query parameters and restricted headers that route does not take.
 func parseInput(request *http.Request, route *route, variables pathVariables) *input {
-	query, err := url.ParseQuery(request.URL.RawQuery)
-	in := &input{variables: variables, query: query, header: request.Header}
-	if err != nil {
+	in := &input{variables: variables, header: request.Header}
+	if request.URL.RawQuery != "" {
+		in.parseQuery(request.URL.RawQuery, route)
+	}
+	if strings.Contains(route.pattern, tenantVariable) {
+		in.fail(wire.ValidateTenantName(variables.tenant))
+	}
+	in.validateHeaders(route)
+	return in
+}
+
+func (in *input) parseQuery(text string, route *route) {
+	query, err := url.ParseQuery(text)
+	if in.query = query; err != nil {
 		in.failf("the query string is malformed: %v", err)
 	}
 	for _, name := range slices.Sorted(maps.Keys(query)) {
@@ -76,11 +87,6 @@ func parseInput(request *http.Request, route *route, variables pathVariables) *i
 			in.failf("query parameter %s is empty, expected a value", name)
 		}
 	}
-	if strings.Contains(route.pattern, tenantVariable) {
-		in.fail(wire.ValidateTenantName(variables.tenant))
-	}
-	in.validateHeaders(route)
-	return in
 }
 
 // validateHeaders refuses the headers that cannot be ignored without changing what the request means.
