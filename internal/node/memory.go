@@ -23,10 +23,19 @@ func getReserve(budget ByteSize) ByteSize {
 }
 
 // getEngineShare returns the part of the budget for the engine's block cache and memtables.
-func getEngineShare(budget ByteSize) ByteSize { return (budget - getReserve(budget)) / 2 }
+func getEngineShare(budget ByteSize) ByteSize {
+	return (budget-getReserve(budget))/2 - getCacheSupplement(budget)
+}
+
+// getCacheSupplement returns what the engine's half of the budget cedes to the cache of newest versions, where a byte saves
+// more CPU than in the block cache (journal/decisions/newest-version-cache.md).
+func getCacheSupplement(budget ByteSize) ByteSize {
+	const minEngineShare = 96 * mebibyte
+	return min(max((budget-getReserve(budget))/2-minEngineShare, 0), budget/8)
+}
 
 // getCacheShare returns the part of the budget for the cache of newest versions, which is on the Go heap.
-func getCacheShare(budget ByteSize) ByteSize { return budget / 8 }
+func getCacheShare(budget ByteSize) ByteSize { return budget/8 + getCacheSupplement(budget) }
 
 // getRequestShare returns the part of the budget for requests in progress. It always fits a few of the largest.
 func getRequestShare(budget ByteSize) ByteSize { return max(budget/8, 32<<20) }

@@ -10,147 +10,83 @@ import (
 	"github.com/driftproof/driftproof/internal/storage/mvcc"
 )
 
-const (
-	maxCachedValueBytes = 64 << 10
-	// entryOverheadBytes approximates an entry's memory beyond its key and value.
-	entryOverheadBytes = 192
-)
+const maxCachedValueBytes = 64 << 10
 
 // Cache holds the newest applied version of recently used keys, for the leaders of one worker. A hit
 // is answered within the cycle, where the engine would search every memtable and level on another task.
 //
 // An entry is exact because its leader overwrites it with each write that it
 // applies, and because it counts only for the leadership and view that made it.
-//
-// The cache is most of a node's live heap, so each entry has one pointer for the garbage collector to follow.
 type Cache struct {
-	capacityBytes, byteCount int64
-	// indexes maps a key's hash to its index in entries. freeIndexes holds all other indexes.
-	indexes     map[uint64]int
-	entries     []cacheEntry
-	freeIndexes []int
-	// evictionIndex is the position of the CLOCK algorithm in entries.
-	evictionIndex   int
+	log             cacheLog
 	lastOwner       cacheOwner
 	lastReservation cacheReservation
 
 	// fillMutex guards fills, the only field that other tasks use.
 	fillMutex sync.Mutex
-	fills     []cacheEntry
+	fills     []cacheFill
+	// spareFills is the array that Trim has emptied.
+	spareFills []cacheFill
 }
 
-// cacheOwner identifies one leadership over one view. It is 0 in a free entry.
+// cacheOwner identifies one leadership over one view. It is not 0.
 type cacheOwner uint64
 
 // cacheReservation identifies one period in which an entry awaits its version. A write or an eviction ends it.
 type cacheReservation uint64
 
-type cacheEntry struct {
-	owner cacheOwner
-	// reservation is 0 if the entry has a version.
+// cacheFill is the version that a get has read for a reserved entry.
+type cacheFill struct {
 	reservation cacheReservation
 	keyHash     uint64
-	tenant      keyspace.TenantID
-	// data is immutable: the key, and then the value that the key shows from timestamp up to the applied timestamp.
-	data              []byte
-	timestamp         hlc.Timestamp
-	keyBytes          int32
-	isDeleted, isUsed bool
+	version     mvcc.Version
 }
-
-// makeCacheEntry copies key and the value, which may share memory with a whole batch of requests.
-func makeCacheEntry(keyHash uint64, tenant keyspace.TenantID, key []byte, version mvcc.Version) cacheEntry {
-	return cacheEntry{
-		keyHash: keyHash, tenant: tenant, timestamp: version.Timestamp, isDeleted: version.Deleted,
-		data: bytes.Join([][]byte{key, version.Value}, nil), keyBytes: int32(len(key)),
-	}
-}
-
-func (e *cacheEntry) countBytes() int64 { return int64(entryOverheadBytes + len(e.data)) }
 
 // NewCache returns a cache of about capacityBytes.
-func NewCache(capacityBytes int64) *Cache {
-	return &Cache{capacityBytes: capacityBytes, indexes: map[uint64]int{}}
-}
+func NewCache(capacityBytes int64) *Cache { return &Cache{log: makeCacheLog(capacityBytes)} }
 
 func (c *Cache) newOwner() cacheOwner {
 	c.lastOwner++
 	return c.lastOwner
 }
 
-// find returns nil, or an entry that is valid until the next change of the cache.
-func (c *Cache) find(owner cacheOwner, keyHash uint64, tenant keyspace.TenantID, key []byte) *cacheEntry {
-	index, isFound := c.indexes[keyHash]
-	if !isFound {
-		return nil
-	}
-	entry := &c.entries[index]
-	if entry.owner != owner || entry.tenant != tenant || !bytes.Equal(entry.data[:entry.keyBytes], key) {
-		return nil
-	}
-	entry.isUsed = true
-	return entry
-}
-
 // get returns the key's version at timestamp at, and false if the cache does not know it.
+// The value is valid until the next change of the cache.
 func (c *Cache) get(owner cacheOwner, tenant keyspace.TenantID, key []byte, at hlc.Timestamp) (mvcc.Version, bool) {
-	entry := c.find(owner, hashKey(tenant, key), tenant, key)
-	if entry == nil || entry.reservation != 0 || entry.timestamp > at {
+	entry, storedKey, value := c.log.findEntry(hashKey(tenant, key))
+	if entry == nil || entry.owner != owner || entry.tenant != tenant || !bytes.Equal(storedKey, key) {
 		return mvcc.Version{}, false
 	}
-	return mvcc.Version{Timestamp: entry.timestamp, Deleted: entry.isDeleted, Value: entry.data[entry.keyBytes:]}, true
+	c.log.recordUse(entry)
+	if entry.reservation != 0 || entry.timestamp > at {
+		return mvcc.Version{}, false
+	}
+	return mvcc.Version{Timestamp: entry.timestamp, Deleted: entry.isDeleted, Value: value}, true
 }
 
 // reserve returns the argument for fill, or 0 if the key has a cached version.
 func (c *Cache) reserve(owner cacheOwner, keyHash uint64, tenant keyspace.TenantID, key []byte) cacheReservation {
-	if entry := c.find(owner, keyHash, tenant, key); entry != nil {
-		return entry.reservation
+	previous, storedKey, _ := c.log.findEntry(keyHash)
+	if previous != nil && previous.owner == owner && previous.tenant == tenant && bytes.Equal(storedKey, key) {
+		return previous.reservation
 	}
 	c.lastReservation++
-	entry := makeCacheEntry(keyHash, tenant, key, mvcc.Version{})
-	entry.reservation = c.lastReservation
-	c.storeEntry(owner, entry)
-	return entry.reservation
+	c.log.storeEntry(previous, cacheEntry{owner: owner, reservation: c.lastReservation, keyHash: keyHash, tenant: tenant}, key, nil)
+	return c.lastReservation
 }
 
-// put records an applied write.
+// put records an applied write. It replaces any entry with the same hash.
 func (c *Cache) put(owner cacheOwner, keyHash uint64, tenant keyspace.TenantID, key []byte, written mvcc.Version) {
+	previous, _, _ := c.log.findEntry(keyHash)
+	if previous != nil {
+		c.log.recordUse(previous)
+	}
 	if len(written.Value) <= maxCachedValueBytes {
-		c.storeEntry(owner, makeCacheEntry(keyHash, tenant, key, written))
-	} else if index, isFound := c.indexes[keyHash]; isFound {
-		c.removeEntry(index)
+		entry := cacheEntry{owner: owner, keyHash: keyHash, tenant: tenant, timestamp: written.Timestamp, isDeleted: written.Deleted}
+		c.log.storeEntry(previous, entry, key, written.Value)
+	} else if previous != nil {
+		c.log.removeEntry(previous)
 	}
-}
-
-// storeEntry replaces any entry with the same hash.
-func (c *Cache) storeEntry(owner cacheOwner, entry cacheEntry) {
-	index, isFound := c.indexes[entry.keyHash]
-	if isFound {
-		c.byteCount -= c.entries[index].countBytes()
-	} else {
-		index = c.allocateEntry()
-		c.indexes[entry.keyHash] = index
-	}
-	entry.owner, entry.isUsed = owner, isFound
-	c.entries[index] = entry
-	c.byteCount += entry.countBytes()
-}
-
-// allocateEntry prefers the index freed last, which the eviction reaches last.
-func (c *Cache) allocateEntry() (index int) {
-	if last := len(c.freeIndexes) - 1; last >= 0 {
-		index, c.freeIndexes = c.freeIndexes[last], c.freeIndexes[:last]
-		return index
-	}
-	c.entries = append(c.entries, cacheEntry{})
-	return len(c.entries) - 1
-}
-
-func (c *Cache) removeEntry(index int) {
-	entry := &c.entries[index]
-	c.byteCount -= entry.countBytes()
-	delete(c.indexes, entry.keyHash)
-	*entry, c.freeIndexes = cacheEntry{}, append(c.freeIndexes, index)
 }
 
 // fill gives a reserved entry its version at the next Trim, unless the reservation has ended by then. Any task may call it.
@@ -158,36 +94,30 @@ func (c *Cache) fill(reservation cacheReservation, tenant keyspace.TenantID, key
 	if len(version.Value) > maxCachedValueBytes {
 		return
 	}
-	entry := makeCacheEntry(hashKey(tenant, key), tenant, key, version)
-	entry.reservation = reservation
+	// The response takes the value, and its receiver may change that.
+	version.Value = bytes.Clone(version.Value)
 	c.fillMutex.Lock()
 	defer c.fillMutex.Unlock()
-	c.fills = append(c.fills, entry)
+	c.fills = append(c.fills, cacheFill{reservation, hashKey(tenant, key), version})
 }
 
 func (c *Cache) applyFills() {
 	c.fillMutex.Lock()
-	defer c.fillMutex.Unlock()
-	for _, entry := range c.fills {
-		if index, isFound := c.indexes[entry.keyHash]; isFound && c.entries[index].reservation == entry.reservation {
-			entry.reservation = 0
-			wasUsed := c.entries[index].isUsed
-			c.storeEntry(c.entries[index].owner, entry)
-			c.entries[index].isUsed = wasUsed
+	fills := c.fills
+	c.fills = c.spareFills
+	c.fillMutex.Unlock()
+	for _, fill := range fills {
+		if reserved, key, _ := c.log.findEntry(fill.keyHash); reserved != nil && reserved.reservation == fill.reservation {
+			entry := *reserved
+			entry.reservation, entry.timestamp, entry.isDeleted = 0, fill.version.Timestamp, fill.version.Deleted
+			c.log.storeEntry(reserved, entry, key, fill.version.Value)
 		}
 	}
-	c.fills = slices.Delete(c.fills, 0, len(c.fills))
+	c.spareFills = slices.Delete(fills, 0, len(fills))
 }
 
 // Trim applies the fills, and evicts entries down to the capacity. The host calls it after each cycle.
 func (c *Cache) Trim() {
 	c.applyFills()
-	for c.byteCount > max(c.capacityBytes, 0) {
-		c.evictionIndex = (c.evictionIndex + 1) % len(c.entries)
-		if entry := &c.entries[c.evictionIndex]; entry.isUsed {
-			entry.isUsed = false
-		} else if entry.owner != 0 {
-			c.removeEntry(c.evictionIndex)
-		}
-	}
+	c.log.evictEntries()
 }

@@ -64,16 +64,19 @@ func decodePredecessor(field []byte) predecessor {
 	}
 }
 
-// predecessorTable is a direct-mapped cache of the newest version of recently written keys. Every
+// predecessorTable is a set-associative cache of the newest version of recently written keys. Every
 // write replaces its key's slot, so a slot with the key's tag is current. A collision of 64-bit tags
 // would leave one old version undeleted, and cannot delete a needed one.
 type predecessorTable struct {
 	// epoch is a part of each tag. It rises when versions arrive other than through exchange.
 	epoch atomic.Uint64
-	// mutexes[i] guards the slots whose index is i modulo len(mutexes).
+	// mutexes[i] guards the sets whose index is i modulo len(mutexes).
 	mutexes [256]sync.Mutex
-	slots   []predecessorSlot
+	sets    []predecessorSet
 }
+
+// predecessorSet is ordered by the time of the last write, newest first.
+type predecessorSet [4]predecessorSlot
 
 type predecessorSlot struct {
 	tag    uint64
@@ -81,19 +84,24 @@ type predecessorSlot struct {
 }
 
 func (t *predecessorTable) allocate(byteCount int64) {
-	t.slots = make([]predecessorSlot, 1+byteCount/int64(unsafe.Sizeof(predecessorSlot{})))
+	t.sets = make([]predecessorSet, 1+byteCount/int64(unsafe.Sizeof(predecessorSet{})))
 }
 
 // exchange stores newest for prefix, and returns the version that it follows.
 func (t *predecessorTable) exchange(prefix []byte, newest predecessor) (previous predecessor) {
 	hash := xxhash.Sum64(prefix)
-	index, tag := hash%uint64(len(t.slots)), hash+t.epoch.Load()
-	mutex := &t.mutexes[index%uint64(len(t.mutexes))]
+	index, tag := hash%uint64(len(t.sets)), hash+t.epoch.Load()
+	mutex, set := &t.mutexes[index%uint64(len(t.mutexes))], &t.sets[index]
 	mutex.Lock()
 	defer mutex.Unlock()
-	if t.slots[index].tag == tag {
-		previous = t.slots[index].newest
+	replacedIndex := len(set) - 1
+	for slotIndex := range set {
+		if set[slotIndex].tag == tag {
+			previous, replacedIndex = set[slotIndex].newest, slotIndex
+			break
+		}
 	}
-	t.slots[index] = predecessorSlot{tag, newest}
+	copy(set[1:], set[:replacedIndex])
+	set[0] = predecessorSlot{tag, newest}
 	return previous
 }
