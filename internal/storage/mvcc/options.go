@@ -82,12 +82,12 @@ func (o Options) getOpenValueFileCount() int { return o.MaxOpenFiles / 3 }
 
 func (o Options) getRelocationBytes() int64 { return o.MemoryBytes / 16 }
 
-func (o Options) getPredecessorBytes() int64 { return o.MemoryBytes / 32 }
+func (o Options) getPredecessorBytes() int64 { return o.MemoryBytes / 10 }
 
-// getMemtableBytes returns an eighth of the memory, since up to five memtables exist while flushes are behind.
+// getMemtableBytes returns a sixth of the memory, since up to five memtables exist while flushes are behind.
 // A small budget gets up to a quarter, because flushes of less than 32 MiB cost much more CPU.
 func (o Options) getMemtableBytes() int64 {
-	return min(max(o.MemoryBytes/8, min(o.MemoryBytes/4, 32<<20), 256<<10), 128<<20)
+	return min(max(o.MemoryBytes/6, min(o.MemoryBytes/4, 32<<20), 256<<10), 128<<20)
 }
 
 // makePebbleOptions returns the settings that journal/measurements/storage-tuning.md and journal/measurements/storage-write-cost.md measure.
