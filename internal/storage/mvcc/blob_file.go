@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"runtime/debug"
 	"slices"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
@@ -77,7 +78,7 @@ func (f *blobFile) readVerified(buffer []byte, offset int64) (int, error) {
 		return byteCount, err
 	case offset == f.footerOffset:
 		buffer = slices.Concat(buffer[checksumBytes:], buffer[:checksumBytes])
-	case f.fs.engine.rewriteCount.Load() == 0:
+	case f.fs.engine.rewrites.runningCount.Load() == 0:
 		return byteCount, nil
 	}
 	handle := block.Handle{Offset: uint64(offset), Length: uint64(byteCount - block.TrailerLen)}
@@ -92,17 +93,23 @@ func (m monitoredFS) reportCorruption(path string, err error) error {
 	return m.reportError("read", path, errors.New(err.Error()))
 }
 
-func (e *Engine) beginRewrite(info pebble.BlobFileRewriteInfo) {
-	e.rewriteCount.Add(1)
-	e.compactor.copyingBytes.Add(int64(info.Input.Size))
+// blobRewrites follows Pebble's rewrites of blob files.
+type blobRewrites struct {
+	engine       *Engine
+	runningCount atomic.Int32
+}
+
+func (r *blobRewrites) beginRewrite(info pebble.BlobFileRewriteInfo) {
+	r.runningCount.Add(1)
+	r.engine.compactor.copyingBytes.Add(int64(info.Input.Size))
 }
 
 // finishRewrite receives the errors of a rewrite, which reach no other callback.
-func (e *Engine) finishRewrite(info pebble.BlobFileRewriteInfo) {
-	e.rewriteCount.Add(-1)
-	e.compactor.copyingBytes.Add(-int64(info.Input.Size))
-	path := e.options.FS.PathJoin(e.directory, info.Input.DiskFileNum.String()+blobFileSuffix)
+func (r *blobRewrites) finishRewrite(info pebble.BlobFileRewriteInfo) {
+	r.runningCount.Add(-1)
+	r.engine.compactor.copyingBytes.Add(-int64(info.Input.Size))
+	path := r.engine.options.FS.PathJoin(r.engine.directory, info.Input.DiskFileNum.String()+blobFileSuffix)
 	if info.Err != nil && !errors.Is(info.Err, pebble.ErrCancelledCompaction) {
-		_ = e.fail(fmt.Errorf("rewrite %s: %w", path, info.Err))
+		_ = r.engine.fail(fmt.Errorf("rewrite %s: %w", path, info.Err))
 	}
 }

@@ -82,14 +82,6 @@ func (r *baseRegistry) markBatch(batch *pebble.Batch) {
 	}
 }
 
-// commit is applyBatch for a batch that may change the set of versions.
-func (e *Engine) commit(batch *pebble.Batch) error {
-	e.imports.mutex.RLock()
-	defer e.imports.mutex.RUnlock()
-	e.imports.markBatch(batch)
-	return e.applyBatch(batch)
-}
-
 // IsDifferential reports whether Install requires that the versions in the shard's span have not changed since NewImport.
 func (i *Import) IsDifferential() bool { return i.base != nil }
 

@@ -16,10 +16,10 @@ type flusher struct {
 }
 
 // Flush makes every committed batch durable.
-func (e *Engine) Flush() error {
-	e.options.SimulateLatency()
-	defer e.options.SimulateLatency()
-	return e.flusher.flushMemtables(e.db, &e.failureState)
+func (d *database) Flush() error {
+	d.options.SimulateLatency()
+	defer d.options.SimulateLatency()
+	return d.flusher.flushMemtables(d.db, &d.failureState)
 }
 
 func (f *flusher) flushMemtables(db *pebble.DB, state *failureState) error {

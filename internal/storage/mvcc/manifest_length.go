@@ -16,6 +16,12 @@ import (
 // It is written after each sync of that, and so is never ahead. Earlier builds ignore it, and start a manifest with a higher number.
 const manifestLengthName, manifestLengthFormat, manifestPrefix = "SYNCED_LENGTH", "%d %d", "MANIFEST-"
 
+// manifestTracker belongs to Pebble's writer of the manifest.
+type manifestTracker struct {
+	engine *Engine
+	newest *manifestFile
+}
+
 // manifestFile records its synced length. Pebble serializes the calls.
 type manifestFile struct {
 	vfs.File
@@ -34,24 +40,24 @@ func parseManifestNumber(fileSystem vfs.FS, path string) (number uint64, isManif
 }
 
 // trackManifest takes ownership of file, a new manifest.
-func (e *Engine) trackManifest(file vfs.File, number uint64) (vfs.File, error) {
-	lengthFile, err := e.pebbleOptions.FS.OpenReadWrite(e.options.FS.PathJoin(e.directory, manifestLengthName), vfs.WriteCategoryUnspecified)
+func (t *manifestTracker) trackManifest(file vfs.File, number uint64) (vfs.File, error) {
+	lengthFile, err := t.engine.pebbleOptions.FS.OpenReadWrite(t.engine.options.FS.PathJoin(t.engine.directory, manifestLengthName), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	// Pebble creates the marker before it syncs the directory, so a power loss could keep a marker without its manifest.
-	if err := durable.SyncDirectory(e.pebbleOptions.FS, e.directory); err != nil {
+	if err := durable.SyncDirectory(t.engine.pebbleOptions.FS, t.engine.directory); err != nil {
 		return nil, errors.Join(err, file.Close(), lengthFile.Close())
 	}
-	e.newestManifest = &manifestFile{File: file, engine: e, lengthFile: lengthFile, number: number}
-	return e.newestManifest, nil
+	t.newest = &manifestFile{File: file, engine: t.engine, lengthFile: lengthFile, number: number}
+	return t.newest, nil
 }
 
 // activateManifest is called when Pebble has synced a new manifest and moved its marker.
-func (e *Engine) activateManifest(info pebble.ManifestCreateInfo) {
+func (t *manifestTracker) activateManifest(info pebble.ManifestCreateInfo) {
 	if info.Err == nil {
-		e.newestManifest.isCurrent = true
-		_ = e.fail(e.newestManifest.saveLength())
+		t.newest.isCurrent = true
+		_ = t.engine.fail(t.newest.saveLength())
 	}
 }
 

@@ -63,7 +63,7 @@ func (m monitoredFS) Create(path string, category vfs.DiskWriteCategory) (vfs.Fi
 	file, err := m.FS.Create(path, category)
 	file, err = m.monitorFile("create", path, file, err)
 	if number, isManifest := parseManifestNumber(m.FS, path); isManifest && err == nil {
-		return m.engine.trackManifest(file, number)
+		return m.engine.manifests.trackManifest(file, number)
 	}
 	return file, err
 }

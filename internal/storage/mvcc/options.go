@@ -93,7 +93,6 @@ func (o Options) getMemtableBytes() int64 {
 // makePebbleOptions returns the settings that journal/measurements/storage-tuning.md and journal/measurements/storage-write-cost.md measure.
 func (e *Engine) makePebbleOptions() *pebble.Options {
 	memtableBytes := e.options.getMemtableBytes()
-	e.reclaimer.engine, e.compactor.engine, e.pendingWork.engine = e, e, e
 	e.compactor.limits.Store(new(compactionLimits))
 	options := &pebble.Options{
 		FS:                          monitoredFS{&tableFS{e.options.FS, e.pendingWork.paceTableWrite, &e.compactor}, e},
@@ -119,9 +118,9 @@ func (e *Engine) makePebbleOptions() *pebble.Options {
 			},
 			FlushEnd:             func(pebble.FlushInfo) { e.pendingWork.flushed.Store(e.pendingWork.flushing.Load()) },
 			CompactionEnd:        e.compactor.finishCompaction,
-			ManifestCreated:      e.activateManifest,
-			BlobFileRewriteBegin: e.beginRewrite,
-			BlobFileRewriteEnd:   e.finishRewrite,
+			ManifestCreated:      e.manifests.activateManifest,
+			BlobFileRewriteBegin: e.rewrites.beginRewrite,
+			BlobFileRewriteEnd:   e.rewrites.finishRewrite,
 			BackgroundError:      func(err error) { _ = e.fail(err) },
 			DataCorruption:       func(info pebble.DataCorruptionInfo) { _ = e.fail(fmt.Errorf("file %s: %w", info.Path, info.Details)) },
 		},

@@ -12,9 +12,9 @@ func (b *Batch) PutOrphanedSpans(orphanedSpans []*wire.ReplicaProgress) {
 }
 
 // LoadOrphanedSpans returns the argument of the last PutOrphanedSpans.
-func (e *Engine) LoadOrphanedSpans() ([]*wire.ReplicaProgress, error) {
+func (l shardLoader) LoadOrphanedSpans() ([]*wire.ReplicaProgress, error) {
 	record := &wire.OrphanedSpans{}
-	err := e.withIterator(nil, func(iterator *pebble.Iterator) error {
+	err := l.database.withIterator(nil, func(iterator *pebble.Iterator) error {
 		return visitRange(iterator, makeTagRange(tagOrphanedSpans), func(_, value []byte) error { return record.UnmarshalVT(value) })
 	})
 	return record.Spans, err

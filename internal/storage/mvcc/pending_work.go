@@ -37,7 +37,7 @@ const (
 
 // pendingWork estimates how far background work is behind the writes.
 type pendingWork struct {
-	engine *Engine
+	database *database
 	// flushed <= flushing <= committed count bytes. The first two are committed at the start of the last finished and the last
 	// started flush, so committed-flushed is too low by what the newest memtable held then.
 	committed, flushing, flushed atomic.Int64
@@ -53,10 +53,10 @@ type pendingWork struct {
 }
 
 // FlushUrgently is Flush for a caller that blocks requests meanwhile, so the flush yields to them as little as possible.
-func (e *Engine) FlushUrgently() error {
-	e.pendingWork.urgentFlushCount.Add(1)
-	defer e.pendingWork.urgentFlushCount.Add(-1)
-	return e.Flush()
+func (p *pendingWork) FlushUrgently() error {
+	p.urgentFlushCount.Add(1)
+	defer p.urgentFlushCount.Add(-1)
+	return p.database.Flush()
 }
 
 func (p *pendingWork) getFlushUrgency() float64 {
@@ -67,22 +67,22 @@ func (p *pendingWork) getFlushUrgency() float64 {
 }
 
 // SamplePendingWork updates the urgency of compactions, and the use of filters. It is called about once a second.
-func (e *Engine) SamplePendingWork() {
-	metrics := e.db.Metrics()
-	e.pendingWork.sublevelCount.Store(metrics.Levels[0].Sublevels)
-	e.pendingWork.exceedsFilterCache.Store(metrics.Table.Local.LiveSize/maxFilteredTableFactor > uint64(e.options.MemoryBytes))
+func (p *pendingWork) SamplePendingWork() {
+	metrics := p.database.db.Metrics()
+	p.sublevelCount.Store(metrics.Levels[0].Sublevels)
+	p.exceedsFilterCache.Store(metrics.Table.Local.LiveSize/maxFilteredTableFactor > uint64(p.database.options.MemoryBytes))
 }
 
 // IsNearWriteStall reports whether level 0 had half of the depth at which Pebble stops all commits, at the last SamplePendingWork.
-func (e *Engine) IsNearWriteStall() bool {
-	return int(e.pendingWork.sublevelCount.Load()) >= e.pebbleOptions.L0StopWritesThreshold/2
+func (p *pendingWork) IsNearWriteStall() bool {
+	return int(p.sublevelCount.Load()) >= p.database.pebbleOptions.L0StopWritesThreshold/2
 }
 
 // SetSaturated reports whether the node has a standing queue of requests.
-func (e *Engine) SetSaturated(isSaturated bool) { e.pendingWork.isSaturated.Store(isSaturated) }
+func (p *pendingWork) SetSaturated(isSaturated bool) { p.isSaturated.Store(isSaturated) }
 
 // EndSweepPass reports that every shard has been swept up to a recent watermark.
-func (e *Engine) EndSweepPass() { e.pendingWork.unsweptWriteCount.Store(0) }
+func (p *pendingWork) EndSweepPass() { p.unsweptWriteCount.Store(0) }
 
 func computeUrgency(value, low, high float64) float64 { return min(max((value-low)/(high-low), 0), 1) }
 
@@ -101,11 +101,11 @@ func (p *pendingWork) getSweepUrgency() float64 {
 func (p *pendingWork) paceTableWrite(category vfs.DiskWriteCategory) {
 	switch category {
 	case vfs.WriteCategoryUnspecified: // A staged snapshot.
-		p.engine.options.Pace(0)
+		p.database.options.Pace(0)
 	case flushCategory:
-		p.engine.options.Pace(p.getFlushUrgency())
+		p.database.options.Pace(p.getFlushUrgency())
 	default:
-		p.engine.options.Pace(p.computeSecondaryUrgency(float64(p.sublevelCount.Load()), minUrgentSublevels, maxUrgentSublevels))
+		p.database.options.Pace(p.computeSecondaryUrgency(float64(p.sublevelCount.Load()), minUrgentSublevels, maxUrgentSublevels))
 	}
 }
 
@@ -115,7 +115,7 @@ func (p *pendingWork) countUnflushedBytes() int64 {
 }
 
 func (p *pendingWork) countUnflushedMemtables() float64 {
-	return float64(p.countUnflushedBytes()) / float64(p.engine.pebbleOptions.MemTableSize)
+	return float64(p.countUnflushedBytes()) / float64(p.database.pebbleOptions.MemTableSize)
 }
 
 // getWriteDelay returns how long a writer that has committed byteCount bytes should pause. It is 0 unless flushes are behind.

@@ -154,14 +154,14 @@ func (c *cleaning) copyValues(relocations []relocation, writer *valuefile.Writer
 }
 
 // replacePointers skips the versions that were removed or imported since the scan. Writing one would bring a deleted value back.
-func (e *Engine) replacePointers(relocations []relocation) error {
+func (d *database) replacePointers(relocations []relocation) error {
 	// safeguard: cleaner-excludes-removals
-	e.removalMutex.Lock()
+	d.removalMutex.Lock()
 	// safeguard: cleaner-excludes-removals
-	defer e.removalMutex.Unlock()
-	batch := e.db.NewBatch()
+	defer d.removalMutex.Unlock()
+	batch := d.db.NewBatch()
 	var encoded []byte
-	err := e.withIterator(nil, func(iterator *pebble.Iterator) error {
+	err := d.withIterator(nil, func(iterator *pebble.Iterator) error {
 		for _, next := range relocations {
 			if !iterator.SeekPrefixGE(next.key) || !bytes.Equal(iterator.Key(), next.key) {
 				// safeguard: cleaner-rechecks-pointers
@@ -185,12 +185,5 @@ func (e *Engine) replacePointers(relocations []relocation) error {
 	if err != nil {
 		return errors.Join(err, batch.Close())
 	}
-	return e.applyBatch(batch)
-}
-
-// commitRemoval is commit for a batch that may remove versions.
-func (e *Engine) commitRemoval(batch *pebble.Batch) error {
-	e.removalMutex.RLock()
-	defer e.removalMutex.RUnlock()
-	return e.commit(batch)
+	return d.applyBatch(batch)
 }

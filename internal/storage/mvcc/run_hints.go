@@ -105,18 +105,21 @@ func (f *runFinder) finishRun() {
 	f.keyCount = 0
 }
 
-// RecordDeletedRuns scans the likely runs of deleted keys, so that later scans can skip them. One task calls it about once a second.
-func (e *Engine) RecordDeletedRuns() error { return e.scanHints(e.runHints.takeHints()) }
+// runRecorder turns runHints into deletedRuns.
+type runRecorder struct{ engine *Engine }
 
-func (e *Engine) scanHints(hints []runHint) error {
+// RecordDeletedRuns scans the likely runs of deleted keys, so that later scans can skip them. One task calls it about once a second.
+func (r runRecorder) RecordDeletedRuns() error { return r.scanHints(r.engine.runHints.takeHints()) }
+
+func (r runRecorder) scanHints(hints []runHint) error {
 	for _, hint := range hints {
 		for at, end := hint.at.Add(minRunAge), hint.keys.start; ; {
 			// The first scan proposes a range, and the second confirms it.
-			if err := errors.Join(e.scanDeletedKeys(hint.keys, at), e.scanDeletedKeys(hint.keys, at)); err != nil {
+			if err := errors.Join(r.scanDeletedKeys(hint.keys, at), r.scanDeletedKeys(hint.keys, at)); err != nil {
 				return err
 			}
 			previousEnd := end
-			if end = e.deleted.findEnd(hint.keys.start, at); bytes.Compare(end, previousEnd) <= 0 || !hint.keys.contains(end) {
+			if end = r.engine.deleted.findEnd(hint.keys.start, at); bytes.Compare(end, previousEnd) <= 0 || !hint.keys.contains(end) {
 				break
 			}
 		}
@@ -124,8 +127,8 @@ func (e *Engine) scanHints(hints []runHint) error {
 	return nil
 }
 
-func (e *Engine) scanDeletedKeys(keys keyRange, at hlc.Timestamp) error {
-	reader := e.NewReader()
+func (r runRecorder) scanDeletedKeys(keys keyRange, at hlc.Timestamp) error {
+	reader := r.engine.NewReader()
 	if reader.err != nil {
 		return reader.err
 	}
@@ -134,5 +137,5 @@ func (e *Engine) scanDeletedKeys(keys keyRange, at hlc.Timestamp) error {
 		reader.skipDeletedKeys(cursor, keys, at)
 		err = cursor.iterator.Close()
 	}
-	return errors.Join(e.fail(err), reader.Close())
+	return errors.Join(r.engine.fail(err), reader.Close())
 }

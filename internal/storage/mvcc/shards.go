@@ -20,6 +20,9 @@ type StoredShard struct {
 	Lineages *wire.Lineages
 }
 
+// shardLoader reads what the engine stores about shards, apart from their data.
+type shardLoader struct{ database *database }
+
 func makeStateKey(state *wire.ShardState) []byte {
 	return makeMetadataKey(tagState, state.Shard.ShardId)
 }
@@ -29,8 +32,8 @@ func makeFenceKey(shard keyspace.ShardID, fence *wire.Fence) []byte {
 }
 
 // LoadShards returns all shards that have a state, in shard ID order.
-func (e *Engine) LoadShards() (shards []StoredShard, err error) {
-	err = e.withIterator(nil, func(iterator *pebble.Iterator) error {
+func (l shardLoader) LoadShards() (shards []StoredShard, err error) {
+	err = l.database.withIterator(nil, func(iterator *pebble.Iterator) error {
 		shards, err = readShards(iterator, makeTagRange(tagState))
 		return err
 	})
@@ -81,9 +84,9 @@ func readShards(iterator *pebble.Iterator, stateKeys keyRange) ([]StoredShard, e
 
 // ReadDurableIndexes returns each shard's applied index as it would be after a power loss (S5).
 // A shard whose state was never flushed is absent.
-func (e *Engine) ReadDurableIndexes() (map[keyspace.ShardID]uint64, error) {
+func (l shardLoader) ReadDurableIndexes() (map[keyspace.ShardID]uint64, error) {
 	indexes := map[keyspace.ShardID]uint64{}
-	err := e.withIterator(&pebble.IterOptions{OnlyReadGuaranteedDurable: true}, func(iterator *pebble.Iterator) error {
+	err := l.database.withIterator(&pebble.IterOptions{OnlyReadGuaranteedDurable: true}, func(iterator *pebble.Iterator) error {
 		states, err := readStates(iterator, makeTagRange(tagState))
 		for _, state := range states {
 			indexes[state.Shard.ID()] = state.AppliedIndex
@@ -94,13 +97,13 @@ func (e *Engine) ReadDurableIndexes() (map[keyspace.ShardID]uint64, error) {
 }
 
 // LoadTombstones returns, for each shard that was destroyed here, the lowest replica ID that may be created again.
-func (e *Engine) LoadTombstones() (map[keyspace.ShardID]keyspace.ReplicaID, error) {
-	return e.readTombstones(makeTagRange(tagTombstone))
+func (l shardLoader) LoadTombstones() (map[keyspace.ShardID]keyspace.ReplicaID, error) {
+	return l.readTombstones(makeTagRange(tagTombstone))
 }
 
-func (e *Engine) readTombstones(keys keyRange) (map[keyspace.ShardID]keyspace.ReplicaID, error) {
+func (l shardLoader) readTombstones(keys keyRange) (map[keyspace.ShardID]keyspace.ReplicaID, error) {
 	tombstones := map[keyspace.ShardID]keyspace.ReplicaID{}
-	err := e.withIterator(nil, func(iterator *pebble.Iterator) error {
+	err := l.database.withIterator(nil, func(iterator *pebble.Iterator) error {
 		return visitRange(iterator, keys, func(key, value []byte) error {
 			tombstones[keyspace.ShardID(decodeMetadataField(key, 0))] = keyspace.ReplicaID(binary.BigEndian.Uint64(value))
 			return nil

@@ -8,17 +8,20 @@ import (
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 )
 
+// spanInspector describes the stored entries of a span, whatever their timestamps.
+type spanInspector struct{ database *database }
+
 // EstimateSize returns the approximate size of span's flushed data before compression, garbage included.
-func (e *Engine) EstimateSize(span keyspace.Span) (uint64, error) {
+func (i spanInspector) EstimateSize(span keyspace.Span) (uint64, error) {
 	if span.IsEmpty() {
 		return 0, nil
 	}
 	var totalBytes float64
 	for _, keys := range makeDataRanges(span) {
 		// EstimateDiskUsage has a data race with the compaction picker in Pebble 2.1.7.
-		levels, err := e.db.SSTables(pebble.WithKeyRangeFilter(keys.start, keys.end), pebble.WithApproximateSpanBytes(), pebble.WithProperties())
+		levels, err := i.database.db.SSTables(pebble.WithKeyRangeFilter(keys.start, keys.end), pebble.WithApproximateSpanBytes(), pebble.WithProperties())
 		if err != nil {
-			return 0, e.fail(err)
+			return 0, i.database.fail(err)
 		}
 		for _, table := range slices.Concat(levels...) {
 			// RawValueSize includes the values in blob files.

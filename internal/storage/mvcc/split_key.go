@@ -13,19 +13,19 @@ const tenantBoundaryShare = 0.15
 
 // FindSplitKey returns a key near the middle of span by size, with stored keys on both sides of it,
 // or nil if span has fewer than two keys. It reads span's keys twice, and none of its large values.
-func (e *Engine) FindSplitKey(span keyspace.Span) (splitKey keyspace.Key, err error) {
+func (i spanInspector) FindSplitKey(span keyspace.Span) (splitKey keyspace.Key, err error) {
 	if span.IsEmpty() {
 		return nil, nil
 	}
-	err = e.withIterator(makeSpanRange(tagVersion, span).makeIteratorOptions(), func(iterator *pebble.Iterator) error {
-		totalBytes := e.visitBoundaries(iterator, func(_, _ []byte, _ int) {})
+	err = i.database.withIterator(makeSpanRange(tagVersion, span).makeIteratorOptions(), func(iterator *pebble.Iterator) error {
+		totalBytes := i.visitBoundaries(iterator, func(_, _ []byte, _ int) {})
 		if err := iterator.Error(); err != nil {
 			return err
 		}
 		lowestCost := 1.0
 		var candidate keyspace.Key
 		var previousKey []byte
-		e.visitBoundaries(iterator, func(previous, prefix []byte, precedingBytes int) {
+		i.visitBoundaries(iterator, func(previous, prefix []byte, precedingBytes int) {
 			share := float64(precedingBytes) / float64(totalBytes)
 			cost := max(share-0.5, 0.5-share)
 			isTenantBoundary := !bytes.Equal(previous[:userKeyOffset], prefix[:userKeyOffset])
@@ -52,15 +52,15 @@ func (e *Engine) FindSplitKey(span keyspace.Span) (splitKey keyspace.Key, err er
 
 // MeasureSize sums span's entries, unflushed ones included, and reads no large value. The sum is incomplete if that
 // takes over maxStepCount steps. Deleted entries count as steps, but a run of them is always read to its end.
-func (e *Engine) MeasureSize(span keyspace.Span, maxStepCount int) (sizeBytes uint64, isComplete bool, err error) {
+func (i spanInspector) MeasureSize(span keyspace.Span, maxStepCount int) (sizeBytes uint64, isComplete bool, err error) {
 	if span.IsEmpty() {
 		return 0, true, nil
 	}
 	for _, keys := range makeDataRanges(span) {
-		err = e.withIterator(keys.makeIteratorOptions(), func(iterator *pebble.Iterator) error {
+		err = i.database.withIterator(keys.makeIteratorOptions(), func(iterator *pebble.Iterator) error {
 			countSteps := func() int { return iterator.Stats().ForwardStepCount[pebble.InternalIterCall] }
 			for isValid := iterator.First(); isValid && countSteps() <= maxStepCount; isValid = iterator.Next() {
-				e.options.Pace(0)
+				i.database.options.Pace(0)
 				sizeBytes += uint64(len(iterator.Key()) + getValueLength(iterator))
 			}
 			maxStepCount -= countSteps()
@@ -74,10 +74,10 @@ func (e *Engine) MeasureSize(span keyspace.Span, maxStepCount int) (sizeBytes ui
 }
 
 // visitBoundaries calls visit between each two adjacent prefixes, and returns the size of all entries.
-func (e *Engine) visitBoundaries(iterator *pebble.Iterator, visit func(previous, prefix []byte, precedingBytes int)) (totalBytes int) {
+func (i spanInspector) visitBoundaries(iterator *pebble.Iterator, visit func(previous, prefix []byte, precedingBytes int)) (totalBytes int) {
 	var previous []byte
 	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
-		e.options.Pace(0)
+		i.database.options.Pace(0)
 		key := iterator.Key()
 		if prefix := getPrefix(key); !bytes.Equal(prefix, previous) {
 			if previous != nil {

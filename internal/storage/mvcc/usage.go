@@ -22,12 +22,12 @@ func (r *Reader) MeasurePage(span keyspace.Span, at hlc.Timestamp) (usage Usage,
 }
 
 // FindFirstTenant returns the first tenant that has a version in span, even a swept one.
-func (e *Engine) FindFirstTenant(span keyspace.Span) (tenant keyspace.TenantID, isFound bool, err error) {
+func (i spanInspector) FindFirstTenant(span keyspace.Span) (tenant keyspace.TenantID, isFound bool, err error) {
 	if span.IsEmpty() {
 		return 0, false, nil
 	}
 	keys := makeSpanRange(tagVersion, span)
-	err = e.withIterator(keys.makeIteratorOptions(), func(iterator *pebble.Iterator) error {
+	err = i.database.withIterator(keys.makeIteratorOptions(), func(iterator *pebble.Iterator) error {
 		cursor, err := newVersionCursor(iterator, keys)
 		if err != nil {
 			return err

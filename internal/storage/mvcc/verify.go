@@ -18,7 +18,7 @@ func OpenExisting(directory string, options Options) (*Engine, error) {
 		e.db, err = pebble.Open(directory, e.pebbleOptions)
 	}
 	if err == nil {
-		err = errors.Join(e.verifyFiles(), e.verifyValueFiles(), e.db.Close())
+		err = errors.Join(verifyFiles(e), verifyValueFiles(e), e.db.Close())
 	}
 	if err != nil {
 		return nil, fmt.Errorf("verify the storage engine in %s: %w", directory, err)
@@ -27,7 +27,7 @@ func OpenExisting(directory string, options Options) (*Engine, error) {
 }
 
 // verifyFiles checks the format key and the sizes of the blob files. Pebble has checked those of the tables.
-func (e *Engine) verifyFiles() error {
+func verifyFiles(e *Engine) error {
 	for blob := range e.db.DebugCurrentVersion().BlobFiles.All() {
 		name := blob.Physical.FileNum.String() + ".blob"
 		info, err := e.options.FS.Stat(e.options.FS.PathJoin(e.directory, name))
@@ -46,7 +46,7 @@ func (e *Engine) verifyFiles() error {
 }
 
 // verifyValueFiles checks that no pointer's file is missing or too short. It scans the keys only if the files differ from their inventory.
-func (e *Engine) verifyValueFiles() error {
+func verifyValueFiles(e *Engine) error {
 	if err := e.openValueFiles(); err != nil {
 		return err
 	}
