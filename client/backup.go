@@ -64,3 +64,10 @@ func (c *Client) PublishReservedTenant(ctx context.Context, id TenantID, name st
 	published, hasLimit, err := c.session.PublishReservedTenant(ctx, id, name, rateLimit)
 	return TenantInfo(published), hasLimit, wrapError(ctx, err)
 }
+
+// WriteBulk serves the import and restore commands. Its argument and result are internal and may change.
+func (t *Tenant) WriteBulk(ctx context.Context, writes []kvclient.Write) kvclient.BulkResult {
+	result := t.handle.WriteBulk(ctx, writes)
+	result.Err = wrapError(ctx, result.Err)
+	return result
+}

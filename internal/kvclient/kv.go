@@ -33,6 +33,8 @@ type DB struct {
 	isRevalidating atomic.Bool
 	// estimatedTenantCount is the length of the last list of tenants, or twice what a refused one had read.
 	estimatedTenantCount atomic.Int64
+	// acceptsBulkWrites is set once a leader has said so.
+	acceptsBulkWrites atomic.Bool
 }
 
 // New returns a DB that sends its requests through router.

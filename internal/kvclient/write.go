@@ -56,10 +56,16 @@ func (w *Write) encodeCondition() (condition wire.Condition, expectedTimestamp u
 func (w *Write) fillRequest(request *wire.Request) {
 	request.Operation, request.Key, request.Value, request.IgnoresGroupLimit = w.encodeOperation(), w.Key, w.Value, w.IgnoresGroupLimit
 	request.Condition, request.ExpectedTimestamp = w.encodeCondition()
-	if w.IdempotencyKey != "" {
-		digest := sha256.Sum256([]byte(w.IdempotencyKey))
-		request.RequestId = digest[:len(keyspace.RequestID{})]
+	request.RequestId = w.deriveRequestID()
+}
+
+// deriveRequestID returns nil without an idempotency key.
+func (w *Write) deriveRequestID() []byte {
+	if w.IdempotencyKey == "" {
+		return nil
 	}
+	digest := sha256.Sum256([]byte(w.IdempotencyKey))
+	return digest[:len(keyspace.RequestID{})]
 }
 
 // Write applies write and returns its timestamp. With CODE_CONDITION_FAILED it returns the timestamp

@@ -32,9 +32,10 @@ func (r *Request) IsRateLimited() bool {
 	return r.IsSheddable() && (r.Operation != Operation_OPERATION_READ_TIMESTAMP || len(r.CheckedKeys) > 0) && !r.Poll.GetSpansTenants()
 }
 
-// IsWrite reports whether the request is a put, a delete or an atomic batch.
+// IsWrite reports whether the request is a put, a delete, an atomic batch or a bulk write.
 func (r *Request) IsWrite() bool {
-	return r.Operation == Operation_OPERATION_PUT || r.Operation == Operation_OPERATION_DELETE || r.Operation == Operation_OPERATION_ATOMIC_BATCH
+	return r.Operation == Operation_OPERATION_PUT || r.Operation == Operation_OPERATION_DELETE || r.Operation == Operation_OPERATION_ATOMIC_BATCH ||
+		r.Operation == Operation_OPERATION_BULK_WRITE
 }
 
 // MeasurePayload returns the bytes of the value, of the keys and values of the steps, and of the checked keys.

@@ -78,6 +78,10 @@ const (
 	// Lists the versions of [key, end_key) within this shard that are above since, up to at or else the present (W1).
 	// poll, evidence, since, at, keys_only -> timestamp, items, evidence, poll, route.
 	Operation_OPERATION_POLL Operation = 25
+	// Independent writes with ascending keys, of which key is the first. The shard takes the first item_count, at least one. It skips
+	// those that an earlier attempt has applied, and unmatched_count whose condition fails. All attempts have the same first_attempt.
+	// steps, after, request_id, first_attempt, is_first_attempt -> timestamp (at or above those of the writes), item_count, unmatched_count.
+	Operation_OPERATION_BULK_WRITE Operation = 28
 	// To any node of a secured cluster. value: TokenRequest -> value: TokenResponse.
 	Operation_OPERATION_TOKEN Operation = 32
 	// key, end_key -> items, resume_key: the catalog as the node's own replica has applied it. It needs no leader, and may be stale.
@@ -119,6 +123,7 @@ var (
 		16: "OPERATION_MERGE",
 		24: "OPERATION_ATOMIC_BATCH",
 		25: "OPERATION_POLL",
+		28: "OPERATION_BULK_WRITE",
 		32: "OPERATION_TOKEN",
 		33: "OPERATION_SCAN_APPLIED_CATALOG",
 		48: "OPERATION_TOKEN_SYNC",
@@ -148,6 +153,7 @@ var (
 		"OPERATION_MERGE":                16,
 		"OPERATION_ATOMIC_BATCH":         24,
 		"OPERATION_POLL":                 25,
+		"OPERATION_BULK_WRITE":           28,
 		"OPERATION_TOKEN":                32,
 		"OPERATION_SCAN_APPLIED_CATALOG": 33,
 		"OPERATION_TOKEN_SYNC":           48,
@@ -1319,11 +1325,14 @@ type Response struct {
 	HasCheckedKeys   bool     `protobuf:"varint,130,opt,name=has_checked_keys,json=hasCheckedKeys,proto3" json:"has_checked_keys,omitempty"`
 	UnchangedIndexes []uint32 `protobuf:"varint,131,rep,packed,name=unchanged_indexes,json=unchangedIndexes,proto3" json:"unchanged_indexes,omitempty"`
 	// A history omits no version above this timestamp. A node of cluster version 3 leaves it unset.
-	CompleteSince *uint64     `protobuf:"fixed64,72,opt,name=complete_since,json=completeSince,proto3,oneof" json:"complete_since,omitempty"`
-	Poll          *PollResult `protobuf:"bytes,400,opt,name=poll,proto3" json:"poll,omitempty"`
-	Evidence      *Evidence   `protobuf:"bytes,401,opt,name=evidence,proto3" json:"evidence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CompleteSince  *uint64     `protobuf:"fixed64,72,opt,name=complete_since,json=completeSince,proto3,oneof" json:"complete_since,omitempty"`
+	Poll           *PollResult `protobuf:"bytes,400,opt,name=poll,proto3" json:"poll,omitempty"`
+	Evidence       *Evidence   `protobuf:"bytes,401,opt,name=evidence,proto3" json:"evidence,omitempty"`
+	UnmatchedCount uint64      `protobuf:"varint,150,opt,name=unmatched_count,json=unmatchedCount,proto3" json:"unmatched_count,omitempty"`
+	// Set in the response to a timestamp read once every node knows OPERATION_BULK_WRITE.
+	AcceptsBulkWrites bool `protobuf:"varint,151,opt,name=accepts_bulk_writes,json=acceptsBulkWrites,proto3" json:"accepts_bulk_writes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
@@ -1522,6 +1531,20 @@ func (x *Response) GetEvidence() *Evidence {
 		return x.Evidence
 	}
 	return nil
+}
+
+func (x *Response) GetUnmatchedCount() uint64 {
+	if x != nil {
+		return x.UnmatchedCount
+	}
+	return 0
+}
+
+func (x *Response) GetAcceptsBulkWrites() bool {
+	if x != nil {
+		return x.AcceptsBulkWrites
+	}
+	return false
 }
 
 // Each frame of a stream from the Go client, or from a node's router, is a RequestBatch.
@@ -1950,7 +1973,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x05Route\x128\n" +
 	"\x05shard\x18\x01 \x01(\v2\".driftproof.internal.v1.DescriptorR\x05shard\x12$\n" +
 	"\x0eleader_node_id\x18\x02 \x01(\x04R\fleaderNodeId\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\xa3\a\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\xfe\a\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x120\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x1c.driftproof.internal.v1.CodeR\x04code\x12\x18\n" +
@@ -1980,7 +2003,9 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x11unchanged_indexes\x18\x83\x01 \x03(\rR\x10unchangedIndexes\x12*\n" +
 	"\x0ecomplete_since\x18H \x01(\x06H\x00R\rcompleteSince\x88\x01\x01\x127\n" +
 	"\x04poll\x18\x90\x03 \x01(\v2\".driftproof.internal.v1.PollResultR\x04poll\x12=\n" +
-	"\bevidence\x18\x91\x03 \x01(\v2 .driftproof.internal.v1.EvidenceR\bevidenceB\x11\n" +
+	"\bevidence\x18\x91\x03 \x01(\v2 .driftproof.internal.v1.EvidenceR\bevidence\x12(\n" +
+	"\x0funmatched_count\x18\x96\x01 \x01(\x04R\x0eunmatchedCount\x12/\n" +
+	"\x13accepts_bulk_writes\x18\x97\x01 \x01(\bR\x11acceptsBulkWritesB\x11\n" +
 	"\x0f_complete_since\"K\n" +
 	"\fRequestBatch\x12;\n" +
 	"\brequests\x18\x01 \x03(\v2\x1f.driftproof.internal.v1.RequestR\brequests\"\x8c\x01\n" +
@@ -2007,7 +2032,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x125\n" +
 	"\x06routes\x18\x02 \x03(\v2\x1d.driftproof.internal.v1.RouteR\x06routes\x122\n" +
 	"\x05nodes\x18\x03 \x03(\v2\x1c.driftproof.internal.v1.NodeR\x05nodes\x12(\n" +
-	"\x10removed_node_ids\x18\x04 \x03(\x04R\x0eremovedNodeIds*\xaa\x05\n" +
+	"\x10removed_node_ids\x18\x04 \x03(\x04R\x0eremovedNodeIds*\xc4\x05\n" +
 	"\tOperation\x12\x19\n" +
 	"\x15OPERATION_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rOPERATION_PUT\x10\x01\x12\x14\n" +
@@ -2028,7 +2053,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x0fOPERATION_SPLIT\x10\x0f\x12\x13\n" +
 	"\x0fOPERATION_MERGE\x10\x10\x12\x1a\n" +
 	"\x16OPERATION_ATOMIC_BATCH\x10\x18\x12\x12\n" +
-	"\x0eOPERATION_POLL\x10\x19\x12\x13\n" +
+	"\x0eOPERATION_POLL\x10\x19\x12\x18\n" +
+	"\x14OPERATION_BULK_WRITE\x10\x1c\x12\x13\n" +
 	"\x0fOPERATION_TOKEN\x10 \x12\"\n" +
 	"\x1eOPERATION_SCAN_APPLIED_CATALOG\x10!\x12\x18\n" +
 	"\x14OPERATION_TOKEN_SYNC\x100\x12\x1a\n" +

@@ -43,7 +43,7 @@ func classifyOperation(operation wire.Operation) retryClass {
 		wire.Operation_OPERATION_READ_TIMESTAMP, wire.Operation_OPERATION_CHECKSUM, wire.Operation_OPERATION_SURVEY_STATUS,
 		wire.Operation_OPERATION_DIRECTORY, wire.Operation_OPERATION_PING, wire.Operation_OPERATION_SCAN_APPLIED_CATALOG, wire.Operation_OPERATION_POLL:
 		return classReadOnly
-	case wire.Operation_OPERATION_PUT, wire.Operation_OPERATION_DELETE, wire.Operation_OPERATION_ATOMIC_BATCH:
+	case wire.Operation_OPERATION_PUT, wire.Operation_OPERATION_DELETE, wire.Operation_OPERATION_ATOMIC_BATCH, wire.Operation_OPERATION_BULK_WRITE:
 		return classDeduplicated
 	case wire.Operation_OPERATION_FENCE, wire.Operation_OPERATION_CHANGE_REPLICAS,
 		wire.Operation_OPERATION_TRANSFER_LEADER, wire.Operation_OPERATION_CONTROL, wire.Operation_OPERATION_DECLARE_LOST,

@@ -82,6 +82,11 @@ func (r *Router) Do(ctx context.Context, request *wire.Request) *wire.Response {
 func (r *Router) deliverToLeader(ctx context.Context, request *wire.Request, class retryClass) *wire.Response {
 	delivery := r.startDelivery(ctx, request, class)
 	defer delivery.close()
+	return r.deliver(ctx, &delivery)
+}
+
+func (r *Router) deliver(ctx context.Context, delivery *delivery) *wire.Response {
+	request := delivery.request
 	search := leaderSearch{router: r, allowsFollower: request.AllowFollower, isStable: request.WithChecksums}
 	defer search.close()
 	for delivery.canAttempt(ctx) && !delivery.isObsolete(ctx) {
@@ -100,7 +105,7 @@ func (r *Router) deliverToLeader(ctx context.Context, request *wire.Request, cla
 		}
 		node := search.selectNode(route)
 		if node == 0 {
-			search.awaitNextRound(ctx, &delivery, route)
+			search.awaitNextRound(ctx, delivery, route)
 			continue
 		}
 		request.RelayToNodeId = uint64(search.getRelayTarget(route, node))

@@ -14,7 +14,10 @@ import (
 
 // answerDuplicate returns the response to a write whose request ID already has a result on its key, or nil (T11).
 func (e *evaluator) answerDuplicate(call *Call) (*wire.Response, error) {
-	record, isFound, err := e.findEarlierAttempt(call)
+	if call.Request.Operation == wire.Operation_OPERATION_BULK_WRITE {
+		return nil, nil // Each step has its own result.
+	}
+	record, isFound, err := e.findEarlierAttempt(call, call.Request.Key)
 	// At or below the watermark, the sweep may or may not have removed the record and its version (G5).
 	// safeguard: G5-retry-record-expiry
 	if err != nil || !isFound || record.Timestamp <= hlc.Timestamp(e.state.Watermark) {
@@ -40,20 +43,20 @@ func (e *evaluator) answerDuplicate(call *Call) (*wire.Response, error) {
 	return response, nil
 }
 
-// findEarlierAttempt looks for the result of another write with call's key and request ID.
-func (e *evaluator) findEarlierAttempt(call *Call) (mvcc.RetryRecord, bool, error) {
+// findEarlierAttempt looks for the result of another write to key with call's request ID.
+func (e *evaluator) findEarlierAttempt(call *Call, key []byte) (mvcc.RetryRecord, bool, error) {
 	request := call.Request
 	// Any other attempt is a retry, and was stamped above FirstAttempt. Without such a retry there is nothing to read.
 	// safeguard: retry-deduplication
 	if request.IsFirstAttempt && hlc.Timestamp(request.FirstAttempt) >= e.retryHighWater {
 		return mvcc.RetryRecord{}, false, nil
 	}
-	for write := range e.pending.visitWrites(call.tenant(), request.Key) {
+	for write := range e.pending.visitWrites(call.tenant(), key) {
 		if bytes.Equal(write.mutation.RequestId, request.RequestId) {
 			return makeRetryRecord(&write.mutation), true, nil
 		}
 	}
-	return e.host.Reader().FindRequest(call.tenant(), request.Key, keyspace.RequestID(request.RequestId), hlc.Timestamp(request.FirstAttempt))
+	return e.host.Reader().FindRequest(call.tenant(), key, keyspace.RequestID(request.RequestId), hlc.Timestamp(request.FirstAttempt))
 }
 
 func makeRetryRecord(mutation *wire.Mutation) mvcc.RetryRecord {

@@ -64,11 +64,16 @@ func measurePuts(request *wire.Request) (byteCount int) {
 		return keyspace.GroupKeyOverheadBytes + len(request.Key) + len(request.Value)
 	}
 	for _, step := range request.Steps {
-		if step.Operation == wire.Operation_OPERATION_PUT {
-			byteCount += keyspace.GroupKeyOverheadBytes + len(step.Key) + len(step.Value)
-		}
+		byteCount += measureStep(step)
 	}
 	return byteCount
+}
+
+func measureStep(step *wire.TransactionStep) int {
+	if step.Operation != wire.Operation_OPERATION_PUT {
+		return 0
+	}
+	return keyspace.GroupKeyOverheadBytes + len(step.Key) + len(step.Value)
 }
 
 // isSampled has a probability in proportion to byteCount. Fibonacci hashing makes the timestamp uniform.
@@ -78,28 +83,35 @@ func isSampled(timestamp hlc.Timestamp, byteCount int) bool {
 
 // admitToGroup refuses a write that puts a key in an oversized group, and then returns false.
 func (l *leadership) admitToGroup(call *Call, timestamp hlc.Timestamp) bool {
-	putBytes := measurePuts(call.Request)
+	refusal := l.checkGroup(call, call.Request.Key, measurePuts(call.Request), timestamp)
+	if refusal != nil {
+		call.Finish(refusal)
+	}
+	return refusal == nil
+}
+
+// checkGroup returns a refusal if call puts putBytes at key in an oversized group. timestamp decides whether the group is sampled.
+func (l *leadership) checkGroup(call *Call, key []byte, putBytes int, timestamp hlc.Timestamp) *wire.Response {
 	needsMeasurement := isSampled(timestamp, putBytes)
 	if !needsMeasurement && len(l.groups.oversized) == 0 {
-		return true
+		return nil
 	}
-	prefix := call.tenant().FindGroup(call.Request.Key)
+	prefix := call.tenant().FindGroup(key)
 	if prefix == nil {
-		return true
+		return nil
 	}
 	start := keyspace.MakeKey(call.tenant(), prefix)
 	isOversized := l.groups.oversized[string(start)]
 	// safeguard: A3-group-limit
 	if isOversized && putBytes > 0 && !call.Request.IgnoresGroupLimit {
-		call.Finish(wire.Refusef(wire.Code_CODE_LIMIT_EXCEEDED,
-			"key group %.128q is above its limit of %d bytes, and refuses puts until some of its keys are deleted", prefix, keyspace.MaxGroupBytes))
-		return false
+		return wire.Refusef(wire.Code_CODE_LIMIT_EXCEEDED,
+			"key group %.128q is above its limit of %d bytes, and refuses puts until some of its keys are deleted", prefix, keyspace.MaxGroupBytes)
 	}
 	// safeguard: A3-measurement-after-delete
 	if needsMeasurement || isOversized {
 		l.groups.enqueue(start, l.lastSequence+1)
 	}
-	return true
+	return nil
 }
 
 // measureGroups takes the result of a finished measurement, and starts the next.

@@ -51,7 +51,7 @@ func validateRequest(request *wire.Request) error {
 	}
 	isCatalog := request.TenantId == uint64(keyspace.CatalogTenant)
 	switch request.Operation {
-	case wire.Operation_OPERATION_PUT, wire.Operation_OPERATION_DELETE, wire.Operation_OPERATION_ATOMIC_BATCH:
+	case wire.Operation_OPERATION_PUT, wire.Operation_OPERATION_DELETE, wire.Operation_OPERATION_ATOMIC_BATCH, wire.Operation_OPERATION_BULK_WRITE:
 		if len(request.RequestId) != len(keyspace.RequestID{}) {
 			return wire.InvalidArgumentf("request_id has %d bytes, expected %d", len(request.RequestId), len(keyspace.RequestID{}))
 		}
@@ -60,6 +60,9 @@ func validateRequest(request *wire.Request) error {
 		}
 		if request.Operation == wire.Operation_OPERATION_ATOMIC_BATCH {
 			return wire.ValidateAtomicBatch(request)
+		}
+		if request.Operation == wire.Operation_OPERATION_BULK_WRITE {
+			return wire.ValidateBulkWrite(request)
 		}
 		return wire.ValidateWrite(request.Key, request.Value, request.Condition)
 	case wire.Operation_OPERATION_GET, wire.Operation_OPERATION_HISTORY:

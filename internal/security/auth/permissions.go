@@ -26,6 +26,7 @@ var operationAccess = map[wire.Operation]Access{
 	wire.Operation_OPERATION_PUT:          AccessWrite,
 	wire.Operation_OPERATION_DELETE:       AccessWrite,
 	wire.Operation_OPERATION_ATOMIC_BATCH: AccessWrite,
+	wire.Operation_OPERATION_BULK_WRITE:   AccessWrite,
 
 	wire.Operation_OPERATION_SURVEY_STATUS: AccessMonitor,
 
@@ -89,7 +90,7 @@ type fieldRule[Message any] struct {
 var requestFieldRules = []fieldRule[*wire.Request]{
 	{"ignores_group_limit", AccessAdmin, func(r *wire.Request) bool { return r.IgnoresGroupLimit }},
 	{"steps", AccessNode, func(r *wire.Request) bool {
-		return len(r.Steps) > 0 && r.Operation != wire.Operation_OPERATION_ATOMIC_BATCH
+		return len(r.Steps) > 0 && r.Operation != wire.Operation_OPERATION_ATOMIC_BATCH && r.Operation != wire.Operation_OPERATION_BULK_WRITE
 	}},
 	{"deleted_at", AccessNode, func(r *wire.Request) bool { return r.DeletedAt != 0 }},
 	{"generation", AccessNode, func(r *wire.Request) bool { return r.Generation != 0 }},

@@ -102,6 +102,17 @@ func checkSize(directory string, expected fileEntry) error {
 
 // readFile passes each page to visit, which may keep it. It returns nil only if the whole file matches expected.
 func readFile(ctx context.Context, directory string, expected fileEntry, visit func(*wire.BackupPage) error) error {
+	return readFrames(ctx, directory, expected, func(page *wire.BackupPage, _ frameExtent) error { return visit(page) })
+}
+
+// frameExtent is the position of frames in their file, and the sum of their CRCs.
+type frameExtent struct {
+	offset, length int64
+	checksum       uint32
+}
+
+// readFrames is readFile with the frame of each page.
+func readFrames(ctx context.Context, directory string, expected fileEntry, visit func(*wire.BackupPage, frameExtent) error) error {
 	if err := checkSize(directory, expected); err != nil {
 		return err
 	}
@@ -117,8 +128,8 @@ func readFile(ctx context.Context, directory string, expected fileEntry, visit f
 	if _, err := io.ReadFull(input, header); err != nil || string(header) != fileHeader {
 		return fmt.Errorf("%s is damaged: it starts with %q, expected %q", path, header, fileHeader)
 	}
-	for ctx.Err() == nil {
-		page, err := readPage(input)
+	for offset := int64(len(fileHeader)); ctx.Err() == nil; {
+		page, frame, err := readPage(input)
 		switch {
 		case errors.Is(err, io.EOF) && hex.EncodeToString(digest.Sum(nil)) == expected.SHA256:
 			return nil
@@ -127,30 +138,32 @@ func readFile(ctx context.Context, directory string, expected fileEntry, visit f
 		case err != nil:
 			return fmt.Errorf("%s is damaged: %w", path, err)
 		}
-		if err := visit(page); err != nil {
+		frame.offset, offset = offset, offset+frame.length
+		if err := visit(page, frame); err != nil {
 			return err
 		}
 	}
 	return context.Cause(ctx)
 }
 
-// readPage returns io.EOF at the end of the input.
-func readPage(input io.Reader) (*wire.BackupPage, error) {
+// readPage returns io.EOF at the end of the input. frame has no offset.
+func readPage(input io.Reader) (page *wire.BackupPage, frame frameExtent, err error) {
 	var header [frameHeaderBytes]byte
 	if _, err := io.ReadFull(input, header[:]); err != nil {
-		return nil, err
+		return nil, frame, err
 	}
 	size := binary.BigEndian.Uint32(header[:])
 	if size > maxPageBytes {
-		return nil, fmt.Errorf("a page has %d bytes; the limit is %d", size, maxPageBytes)
+		return nil, frame, fmt.Errorf("a page has %d bytes; the limit is %d", size, maxPageBytes)
 	}
 	payload := make([]byte, size)
 	if _, err := io.ReadFull(input, payload); err != nil {
-		return nil, err
+		return nil, frame, err
 	}
-	if crc32.Checksum(payload, crcTable) != binary.BigEndian.Uint32(header[4:]) {
-		return nil, errors.New("a page does not match its checksum")
+	frame = frameExtent{length: int64(frameHeaderBytes + size), checksum: binary.BigEndian.Uint32(header[4:])}
+	if crc32.Checksum(payload, crcTable) != frame.checksum {
+		return nil, frame, errors.New("a page does not match its checksum")
 	}
-	page := &wire.BackupPage{}
-	return page, page.UnmarshalVTUnsafe(payload)
+	page = &wire.BackupPage{}
+	return page, frame, page.UnmarshalVTUnsafe(payload)
 }

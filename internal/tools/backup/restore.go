@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -10,8 +9,6 @@ import (
 	"maps"
 	"slices"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/driftproof/driftproof/client"
 	"github.com/driftproof/driftproof/internal/kvclient/router"
@@ -25,6 +22,8 @@ type Source struct {
 	directory string
 	// chain starts with a full backup and ends with this one.
 	chain []entry
+	// sections has those of each file, by its path, after Verify.
+	sections map[string][]fileSection
 }
 
 // Open reads the manifest and selects backup number, or the newest if that is 0.
@@ -59,28 +58,6 @@ func listFiles(chain []entry) (files []fileEntry) {
 		files = append(append(files, backup.TenantsFile), backup.DataFiles...)
 	}
 	return files
-}
-
-// readFiles calls visit concurrently for different files.
-func (s *Source) readFiles(ctx context.Context, files []fileEntry, visit func(*wire.BackupPage) error) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(fileConcurrency)
-	for _, file := range files {
-		group.Go(func() error { return readFile(ctx, s.directory, file, visit) })
-	}
-	return group.Wait()
-}
-
-// Verify reads every file that a restore needs, and checks it against the manifest.
-func (s *Source) Verify(ctx context.Context) error {
-	return s.readFiles(ctx, listFiles(s.chain), func(page *wire.BackupPage) error {
-		for _, item := range page.Items {
-			if err := wire.ValidateKeyValue(item.Key, item.Value); err != nil {
-				return fmt.Errorf("tenant ID %d: %w", page.TenantId, err)
-			}
-		}
-		return nil
-	})
 }
 
 func (s *Source) verifyWithProgress(ctx context.Context, progress *bulk.Progress) error {
@@ -230,28 +207,18 @@ func (s *Source) loadData(ctx context.Context, job bulk.Job, targets map[client.
 	}
 	for _, backup := range s.chain {
 		job.Progress.Printf("Writing backup %d, which has %s in all", backup.Number, backup.Totals)
-		template := bulk.Write{PutOption: client.IgnoreGroupLimit()}
+		options := bulk.WriteOptions{IgnoresGroupLimit: true}
 		// safeguard: S7-repeated-writes
 		if isRepeatable {
-			template.IdempotencyKey = fmt.Sprintf("restore %x %d", s.computeID(), backup.Number)
+			options.IdempotencyKey = fmt.Sprintf("restore %x %d", s.computeID(), backup.Number)
 		}
-		writer := job.StartWriter(ctx)
-		err := s.readFiles(ctx, backup.DataFiles, func(page *wire.BackupPage) error {
-			id := client.TenantID(page.TenantId)
-			tenant := targets[id]
-			if tenant == nil || backup.Number <= reusedIDs[id] {
+		sections := s.listSections(backup, func(id client.TenantID) *client.Tenant {
+			if backup.Number <= reusedIDs[id] {
 				return nil
 			}
-			for _, item := range page.Items {
-				write := template
-				write.Tenant, write.Key, write.Value, write.IsDelete = tenant, item.Key, item.Value, item.Deleted
-				if err := writer.Submit(write); err != nil {
-					return err
-				}
-			}
-			return nil
+			return targets[id]
 		})
-		if err := cmp.Or(writer.Close(), err); err != nil {
+		if err := job.Load(ctx, job.Spread(ctx, sections), options); err != nil {
 			return err
 		}
 	}

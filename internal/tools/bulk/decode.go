@@ -36,16 +36,22 @@ type recordDecoder struct {
 	markers markerChecker
 	// requiresMarkers refuses a record with a timestamp outside the markers of an export.
 	requiresMarkers bool
+	// For a section of a file, precedingLines counts the lines before it, and endsEarly is set unless it is the last.
+	precedingLines int64
+	endsEarly      bool
 }
 
 func newRecordDecoder(input io.Reader) *recordDecoder {
 	return &recordDecoder{input: jsonlines.NewDecoder(input)}
 }
 
-// decodeWrite returns the next write, without a tenant, or io.EOF. Line is where the record starts, also after an error.
+// decodeWrite returns the next write, or io.EOF. Line is where the record starts, also after an error.
 func (d *recordDecoder) decodeWrite() (write Write, err error) {
 	var decoded record
-	switch write.Line, err = d.input.DecodeRecord(&decoded); {
+	write.Line, err = d.input.DecodeRecord(&decoded)
+	switch write.Line += d.precedingLines; {
+	case errors.Is(err, io.EOF) && d.endsEarly:
+		return write, err
 	case errors.Is(err, io.EOF):
 		// safeguard: export-end-marker
 		return write, cmp.Or(d.markers.checkEnded(), err)

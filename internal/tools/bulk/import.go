@@ -28,23 +28,18 @@ type ImportOptions struct {
 // Import applies the records of input to tenant, those of one key in order.
 // An error names a line and says which records were written.
 func (j Job) Import(ctx context.Context, tenant *client.Tenant, input io.Reader, options ImportOptions) error {
-	var putOption client.WriteOption
-	if options.IgnoresGroupLimit {
-		putOption = client.IgnoreGroupLimit()
+	writeOptions, requiresMarkers := WriteOptions{IgnoresGroupLimit: options.IgnoresGroupLimit}, !options.AllowsUnmarkedRecords
+	index := indexFile(ctx, input, requiresMarkers)
+	var writeErr, err error
+	if parts := j.Spread(ctx, index.listSections(tenant)); index.isSorted && len(parts) > 1 {
+		writeErr = j.Load(ctx, parts, writeOptions)
+	} else {
+		decoder, writer := newRecordDecoder(input), j.StartWriter(ctx, tenant, writeOptions)
+		decoder.requiresMarkers = requiresMarkers
+		err = submitUntilDone(ctx, writer, decoder)
+		writeErr = writer.Close()
 	}
-	decoder := newRecordDecoder(input)
-	decoder.requiresMarkers = !options.AllowsUnmarkedRecords
-	writer := j.StartWriter(ctx)
-	// The end of ctx cannot interrupt a read of a pipe or a terminal, so the reading goroutine is abandoned then.
-	finished := make(chan error, 1)
-	go func() { finished <- submitRecords(writer, tenant, putOption, decoder) }()
-	var err error
-	select {
-	case err = <-finished:
-	case <-ctx.Done():
-		err = fmt.Errorf("the import was interrupted: %w", context.Cause(ctx))
-	}
-	if failure, isFailed := errors.AsType[*WriteError](writer.Close()); isFailed {
+	if failure, isFailed := errors.AsType[*WriteError](writeErr); isFailed {
 		hint := repeatHint
 		if errors.Is(failure, client.ErrLimitExceeded) {
 			hint = groupLimitHint
@@ -64,7 +59,19 @@ func (j Job) Import(ctx context.Context, tenant *client.Tenant, input io.Reader,
 	}
 }
 
-func submitRecords(writer *Writer, tenant *client.Tenant, putOption client.WriteOption, decoder *recordDecoder) error {
+// submitUntilDone abandons the reading goroutine at the end of ctx, which cannot interrupt a read of a pipe or a terminal.
+func submitUntilDone(ctx context.Context, writer *Writer, decoder *recordDecoder) error {
+	finished := make(chan error, 1)
+	go func() { finished <- submitRecords(writer, decoder) }()
+	select {
+	case err := <-finished:
+		return err
+	case <-ctx.Done():
+		return fmt.Errorf("the import was interrupted: %w", context.Cause(ctx))
+	}
+}
+
+func submitRecords(writer *Writer, decoder *recordDecoder) error {
 	for {
 		write, err := decoder.decodeWrite()
 		if errors.Is(err, io.EOF) {
@@ -73,7 +80,6 @@ func submitRecords(writer *Writer, tenant *client.Tenant, putOption client.Write
 		if err != nil {
 			return fmt.Errorf("line %d: %w", write.Line, err)
 		}
-		write.Tenant, write.PutOption = tenant, putOption
 		if err := writer.Submit(write); err != nil {
 			return err
 		}

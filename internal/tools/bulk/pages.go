@@ -31,7 +31,7 @@ func (j Job) ReadPages(ctx context.Context, tenant *client.Tenant, query client.
 			return err
 		}
 		for _, item := range items {
-			j.Progress.addRecord(len(item.Key) + len(item.Value))
+			j.Progress.addRecords(1, len(item.Key)+len(item.Value))
 		}
 		return nil
 	}

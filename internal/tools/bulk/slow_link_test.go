@@ -100,12 +100,15 @@ func startLinkFixture(t *testing.T) *linkFixture {
 			switch operation := request.Operation; {
 			case operation == wire.Operation_OPERATION_DIRECTORY:
 				response.Value = directory
+			case operation == wire.Operation_OPERATION_READ_TIMESTAMP:
+				response.AcceptsBulkWrites = true
 			case f.isDroppingRequests.Load():
 				continue
 			case f.isUnavailable.Load():
 				response.Code = wire.Code_CODE_UNAVAILABLE
-			case operation == wire.Operation_OPERATION_PUT:
-				f.putCount.Add(1)
+			case operation == wire.Operation_OPERATION_BULK_WRITE:
+				response.ItemCount = uint64(len(request.Steps))
+				f.putCount.Add(int64(len(request.Steps)))
 			case request.UsageOnly && !f.usageLimiter.Allow():
 				response.Code = wire.Code_CODE_OVERLOADED
 			case request.UsageOnly:
@@ -139,9 +142,9 @@ func startLinkFixture(t *testing.T) *linkFixture {
 }
 
 func (f *linkFixture) writeValues(ctx context.Context, count int) error {
-	writer, value := f.StartWriter(ctx), make([]byte, valueBytes)
+	writer, value := f.StartWriter(ctx, f.tenant, WriteOptions{}), make([]byte, valueBytes)
 	for index := range count {
-		if writer.Submit(Write{Tenant: f.tenant, Key: fmt.Append(nil, index), Value: value}) != nil {
+		if writer.Submit(Write{Key: fmt.Append(nil, index), Value: value}) != nil {
 			break
 		}
 	}
@@ -270,9 +273,9 @@ func TestFirstWriteOutlastsTheAttemptTimeout(t *testing.T) {
 		f, startedAt := startLinkFixture(t), time.Now()
 		f.Timeout = 170 * time.Second
 		f.uplinkBytesPerSecond.Store(16 << 10)
-		writer := f.StartWriter(t.Context())
+		writer := f.StartWriter(t.Context(), f.tenant, WriteOptions{})
 		f.responseDelay.Store(int64(time.Second))
-		require.NoError(t, writer.Submit(Write{Tenant: f.tenant, Key: []byte("key"), Value: make([]byte, 1<<20)}))
+		require.NoError(t, writer.Submit(Write{Key: []byte("key"), Value: make([]byte, 1<<20)}))
 		require.NoError(t, writer.Close())
 		require.Greater(t, time.Since(startedAt), wire.MaxAttemptTimeout)
 		require.EqualValues(t, 1, f.putCount.Load())

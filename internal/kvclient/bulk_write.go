@@ -1,0 +1,136 @@
+package kvclient
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// MaxBulkRequestBytes of keys and values keep a request below the size from which it needs a reservation of memory.
+const MaxBulkRequestBytes = 96 << 10
+
+// BulkResult is the outcome of WriteBulk.
+type BulkResult struct {
+	// Unconfirmed holds the indexes of the writes that failed or were not sent, in ascending order.
+	Unconfirmed []int
+	// Err is nil unless there are any. It is the error of the write at FailedIndex, and is CODE_OVERLOADED only if all errors are.
+	Err         error
+	FailedIndex int
+	// UnmatchedCount counts the writes that had no effect, because their key did not have the version IfMatch.
+	UnmatchedCount int
+}
+
+// bulkWrite is one call of WriteBulk.
+type bulkWrite struct {
+	tenant *Tenant
+	writes []Write
+
+	mutex  sync.Mutex
+	result BulkResult
+}
+
+// WriteBulk applies valid writes to distinct keys of the pinned tenant, independently and with few requests. They have one
+// IdempotencyKey, which needs router.WithFirstAttempt, and one IgnoresGroupLimit. None has IfAbsent.
+func (t *Tenant) WriteBulk(ctx context.Context, writes []Write) BulkResult {
+	w, indexes := &bulkWrite{tenant: t, writes: writes}, listIndexes(len(writes))
+	if len(writes) == 0 {
+		return w.result
+	}
+	switch isAccepted, err := t.acceptsBulkWrites(ctx, writes[0].Key); {
+	case err != nil:
+		w.recordFailure(indexes, err)
+	case isAccepted:
+		parts := w.divideWrites(ctx, indexes)
+		t.session.db.runParallel(ctx, len(parts), func(index int) { w.sendPart(ctx, parts[index]) })
+	default:
+		t.session.db.runParallel(ctx, len(writes), func(index int) { w.sendSingle(ctx, index) })
+	}
+	slices.Sort(w.result.Unconfirmed)
+	return w.result
+}
+
+// acceptsBulkWrites reports whether cluster version 4 is active.
+func (t *Tenant) acceptsBulkWrites(ctx context.Context, key []byte) (bool, error) {
+	db := t.session.db
+	if db.acceptsBulkWrites.Load() {
+		return true, nil
+	}
+	response := db.router.Do(ctx, &wire.Request{Operation: wire.Operation_OPERATION_READ_TIMESTAMP, TenantId: uint64(t.pinnedID), Key: key})
+	if response.AcceptsBulkWrites {
+		db.acceptsBulkWrites.Store(true)
+	}
+	return response.AcceptsBulkWrites, response.Err()
+}
+
+// divideWrites sorts indexes by key, and returns the parts that each fit one request to one shard.
+func (w *bulkWrite) divideWrites(ctx context.Context, indexes []int) (parts [][]int) {
+	slices.SortFunc(indexes, func(a, b int) int { return bytes.Compare(w.writes[a].Key, w.writes[b].Key) })
+	tenant, lastKey := w.tenant.pinnedID, w.writes[indexes[len(indexes)-1]].Key
+	for _, span := range w.tenant.session.db.router.SplitByShard(ctx, keyspace.UserSpan(tenant, w.writes[indexes[0]].Key, append(slices.Clip(lastKey), 0))) {
+		for len(indexes) > 0 && span.Contains(tenant, w.writes[indexes[0]].Key) {
+			count, byteCount := 0, 0
+			for _, index := range indexes[:min(len(indexes), wire.MaxBulkWriteLength)] {
+				write := &w.writes[index]
+				if byteCount += len(write.Key) + len(write.Value); count > 0 && (byteCount > MaxBulkRequestBytes || !span.Contains(tenant, write.Key)) {
+					break
+				}
+				count++
+			}
+			parts, indexes = append(parts, indexes[:count]), indexes[count:]
+		}
+	}
+	return parts
+}
+
+func (w *bulkWrite) sendPart(ctx context.Context, indexes []int) {
+	t := w.tenant
+	storage, steps := make([]wire.TransactionStep, len(indexes)), make([]*wire.TransactionStep, len(indexes))
+	for position, index := range indexes {
+		write, step := &w.writes[index], &storage[position]
+		step.Operation, step.Key, step.Value = write.encodeOperation(), write.Key, write.Value
+		step.Condition, step.ExpectedTimestamp = write.encodeCondition()
+		steps[position] = step
+	}
+	for len(indexes) > 0 {
+		first := &w.writes[indexes[0]]
+		response := t.session.db.router.DoBulkWrite(ctx, &wire.Request{
+			Operation: wire.Operation_OPERATION_BULK_WRITE, TenantId: uint64(t.pinnedID), Key: first.Key, Steps: steps,
+			After: uint64(max(t.session.Timestamp(), t.findKnown().CreatedAt)), RequestId: first.deriveRequestID(), IgnoresGroupLimit: first.IgnoresGroupLimit,
+		})
+		if _, err := t.finishWrite(response); err != nil {
+			w.recordFailure(indexes, err)
+			return
+		}
+		w.recordUnmatched(int(response.UnmatchedCount))
+		indexes, steps = indexes[response.ItemCount:], steps[response.ItemCount:]
+	}
+}
+
+func (w *bulkWrite) sendSingle(ctx context.Context, index int) {
+	switch _, err := w.tenant.Write(ctx, w.writes[index]); {
+	case wire.CodeOf(err) == wire.Code_CODE_CONDITION_FAILED:
+		w.recordUnmatched(1)
+	case err != nil:
+		w.recordFailure([]int{index}, err)
+	}
+}
+
+func (w *bulkWrite) recordUnmatched(count int) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.result.UnmatchedCount += count
+}
+
+// recordFailure takes the error of the first of indexes.
+func (w *bulkWrite) recordFailure(indexes []int, err error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.result.Unconfirmed = append(w.result.Unconfirmed, indexes...)
+	if w.result.Err == nil || wire.CodeOf(w.result.Err) == wire.Code_CODE_OVERLOADED {
+		w.result.Err, w.result.FailedIndex = err, indexes[0]
+	}
+}

@@ -1,0 +1,51 @@
+package shard
+
+// A bulk write is independent writes that share a request, a request ID and a timestamp. Each version has that ID, and
+// all attempts have one first_attempt, so the versions alone show which writes an earlier attempt has applied, in
+// whichever shard the key was then (T11). A version that has failed to match never matches again. Nothing needs a retry record.
+
+import (
+	"github.com/driftproof/driftproof/internal/base/hlc"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// evaluateBulkWrite takes the steps up to the first that lies in another shard or in an oversized key group.
+func (r *Replica) evaluateBulkWrite(call *Call, p *proposal, timestamp hlc.Timestamp) error {
+	l, request, tenant := r.leader, call.Request, call.tenant()
+	response := &wire.Response{Timestamp: uint64(timestamp)}
+	for index, step := range request.Steps {
+		if !r.view.Span.Contains(tenant, step.Key) {
+			response.Route = r.makeRoute()
+			break
+		}
+		// safeguard: bulk-write-duplicates
+		_, isApplied, err := l.evaluator.findEarlierAttempt(call, step.Key)
+		var refusal *wire.Response
+		if err == nil && !isApplied {
+			// safeguard: bulk-write-condition
+			refusal, err = l.evaluator.checkCondition(tenant, step.Key, step.Condition, step.ExpectedTimestamp)
+		}
+		if err != nil {
+			return err
+		}
+		if !isApplied && refusal == nil {
+			if groupRefusal := l.checkGroup(call, step.Key, measureStep(step), timestamp+hlc.Timestamp(index)); groupRefusal != nil {
+				if index == 0 {
+					response = groupRefusal
+				}
+				break
+			}
+			write := newPendingWrite(step.Operation, tenant, step.Key, step.Value, timestamp)
+			write.mutation.RequestId = request.RequestId
+			l.addStep(p, write)
+		}
+		if response.ItemCount++; refusal != nil {
+			response.UnmatchedCount++
+		}
+	}
+	if !request.IsFirstAttempt {
+		l.evaluator.retryHighWater = timestamp
+	}
+	p.addResult(call, response)
+	return nil
+}
