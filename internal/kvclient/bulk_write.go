@@ -17,7 +17,7 @@ const MaxBulkRequestBytes = 96 << 10
 type BulkResult struct {
 	// Unconfirmed holds the indexes of the writes that failed or were not sent, in ascending order.
 	Unconfirmed []int
-	// Err is nil unless there are any. It is the error of the write at FailedIndex, and is CODE_OVERLOADED only if all errors are.
+	// Err is nil unless there are any. It is the error of the write at FailedIndex, and is CODE_OUTCOME_UNKNOWN if any error is, and CODE_OVERLOADED only if all are.
 	Err         error
 	FailedIndex int
 	// UnmatchedCount counts the writes that had no effect, because their key did not have the version IfMatch.
@@ -130,7 +130,7 @@ func (w *bulkWrite) recordFailure(indexes []int, err error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.result.Unconfirmed = append(w.result.Unconfirmed, indexes...)
-	if w.result.Err == nil || wire.CodeOf(w.result.Err) == wire.Code_CODE_OVERLOADED {
+	if w.result.Err == nil || wire.CodeOf(w.result.Err) == wire.Code_CODE_OVERLOADED || wire.CodeOf(err) == wire.Code_CODE_OUTCOME_UNKNOWN {
 		w.result.Err, w.result.FailedIndex = err, indexes[0]
 	}
 }

@@ -37,6 +37,7 @@ var methodAccess = map[string]auth.Access{
 	pb.Driftproof_Put_FullMethodName:            auth.AccessWrite,
 	pb.Driftproof_Delete_FullMethodName:         auth.AccessWrite,
 	pb.Driftproof_WriteBatch_FullMethodName:     auth.AccessWrite,
+	pb.Driftproof_DeleteRange_FullMethodName:    auth.AccessWrite,
 	pb.Driftproof_WriteAtomic_FullMethodName:    auth.AccessWrite,
 	pb.Driftproof_Get_FullMethodName:            auth.AccessRead,
 	pb.Driftproof_MultiGet_FullMethodName:       auth.AccessRead,

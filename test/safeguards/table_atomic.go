@@ -2,6 +2,22 @@ package main
 
 var atomicSafeguards = []safeguard{
 	{
+		name: "bulk-write-duplicates", guard: inSimulation("TestBulkWriteRetriedAcrossASplitTakesEffectOnce"), expected: `overwrote a later put`,
+		edits: []edit{replace("findEarlierAttempt(call, step.Key)", "findEarlierAttempt(call, request.Key[:1])")},
+	},
+	{
+		name: "bulk-write-remainder", guard: inSimulation("TestBulkWriteRetriedAcrossASplitTakesEffectOnce"), expected: `overwrote a later put`,
+		edits: []edit{replace("!delivery.isUnresolved", "true")},
+	},
+	{
+		name: "bulk-write-condition", guard: inSimulation("TestRangeDeletionSparesLaterWrites"), expected: `removed a later write`,
+		edits: []edit{replace("step.Condition", "wire.Condition_CONDITION_NONE")},
+	},
+	{
+		name: "range-deletion-spares-later-writes", guard: inSimulation("TestRangeDeletionSparesLaterWrites"), expected: `removed a later write`,
+		edits: []edit{replace("version <= at", "true")},
+	},
+	{
 		name: "A1-conditions-before-writes", guard: inSimulation("TestFailedConditionAppliesNoItem"), expected: `durability violated.*but its write was refused`,
 		edits: []edit{replace("return describeFailedStep(refusal, index, step, timestamp), nil", `for _, step := range call.Request.Steps[:index] {
 				e.pending.addStep(p, newPendingWrite(step.Operation, call.tenant(), step.Key, step.Value, timestamp))

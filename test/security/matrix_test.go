@@ -77,6 +77,7 @@ var httpAudiences = map[string]audience{
 	`POST /v1/snapshots {"ttl":"1m"}`: clusterReaders, "GET /v1/snapshots": clusterReaders, "DELETE /v1/snapshots/999": clusterReaders, "DELETE /v1/tokens/999": admins,
 	"PUT " + ownPath + "/keys/w v": writers, "DELETE " + ownPath + "/keys/w": writers,
 	"POST " + ownPath + `/write-atomic {"items":[{"key":"dw=="}]}`: writers,
+	"POST " + ownPath + `/delete-range {"prefix":"dw=="}`:          writers,
 	"POST " + ownPath + `/write-batch {"writes":[{"key":"dw=="}]}`: writers,
 	"GET " + ownPath: readers, "GET " + ownPath + "/keys/k": readers, "GET " + ownPath + "/keys": readers,
 	"GET " + ownPath + "/history/k": readers, "POST " + ownPath + `/multi-get {"keys":["aw=="]}`: readers,
@@ -91,7 +92,7 @@ var httpAudiences = map[string]audience{
 var namedAudiences = map[string]audience{
 	"Health": everyone, "ServerReflection": authenticated, "Peer": nodes, "Membership": nodes,
 
-	"Put": writers, "Delete": writers, "WriteBatch": writers, "WriteAtomic": writers, "GetStatus": monitors,
+	"Put": writers, "Delete": writers, "WriteBatch": writers, "WriteAtomic": writers, "DeleteRange": writers, "GetStatus": monitors,
 	"Get": readers, "MultiGet": readers, "Scan": readers, "History": readers, "GetTenant": readers, "GetWatermark": readers, "Locate": readers,
 	"CreateSnapshot": readers, "DeleteSnapshot": readers, "ListSnapshots": readers, "ListTenants": clusterReaders, "GetUsage": readers, "ListUsage": clusterReaders,
 	"Watch": readers, "PartitionCursor": authenticated,
@@ -99,7 +100,7 @@ var namedAudiences = map[string]audience{
 	"OPERATION_PING": authenticated, "OPERATION_DIRECTORY": authenticated, "OPERATION_TRANSACTION": nodes, "OPERATION_FENCE": nodes,
 	"OPERATION_INSPECT_NODE": nodes, "OPERATION_REBUILD_STEP": nodes, "OPERATION_SURVEY_STATUS": monitors,
 	"OPERATION_SPLIT": nodes, "OPERATION_MERGE": nodes, "OPERATION_CHANGE_REPLICAS": nodes, "OPERATION_TRANSFER_LEADER": nodes, "OPERATION_UNSPECIFIED": nodes,
-	"OPERATION_TOKEN_SYNC": nodes, "OPERATION_PUT": writers, "OPERATION_DELETE": writers, "OPERATION_ATOMIC_BATCH": writers,
+	"OPERATION_TOKEN_SYNC": nodes, "OPERATION_PUT": writers, "OPERATION_DELETE": writers, "OPERATION_ATOMIC_BATCH": writers, "OPERATION_BULK_WRITE": writers,
 	"OPERATION_GET": readers, "OPERATION_SCAN": readers, "OPERATION_HISTORY": readers, "OPERATION_READ_TIMESTAMP": readers, "OPERATION_POLL": readers,
 
 	"resolve_tenant": readers, "create_snapshot": readers, "delete_snapshot": readers, "list_snapshots": readers, "get_safe_point": readers,

@@ -1559,6 +1559,181 @@ func (x *WriteAtomicRequest) GetIdempotencyKey() string {
 	return ""
 }
 
+type DeleteRangeRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Tenant   string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	TenantId uint64                 `protobuf:"varint,2,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	After    uint64                 `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`
+	// As in ScanRequest. At least one is set, and none is empty.
+	Prefix []byte `protobuf:"bytes,4,opt,name=prefix,proto3,oneof" json:"prefix,omitempty"`
+	Start  []byte `protobuf:"bytes,5,opt,name=start,proto3,oneof" json:"start,omitempty"`
+	End    []byte `protobuf:"bytes,6,opt,name=end,proto3,oneof" json:"end,omitempty"`
+	// Keys with a higher version remain. Unset for a fresh timestamp, which covers every write acknowledged before the first page.
+	At *uint64 `protobuf:"varint,7,opt,name=at,proto3,oneof" json:"at,omitempty"`
+	// The previous page's next_page_token. The other fields repeat those of the first page.
+	PageToken     string `protobuf:"bytes,8,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteRangeRequest) Reset() {
+	*x = DeleteRangeRequest{}
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteRangeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteRangeRequest) ProtoMessage() {}
+
+func (x *DeleteRangeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteRangeRequest.ProtoReflect.Descriptor instead.
+func (*DeleteRangeRequest) Descriptor() ([]byte, []int) {
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *DeleteRangeRequest) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *DeleteRangeRequest) GetTenantId() uint64 {
+	if x != nil {
+		return x.TenantId
+	}
+	return 0
+}
+
+func (x *DeleteRangeRequest) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *DeleteRangeRequest) GetPrefix() []byte {
+	if x != nil {
+		return x.Prefix
+	}
+	return nil
+}
+
+func (x *DeleteRangeRequest) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *DeleteRangeRequest) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *DeleteRangeRequest) GetAt() uint64 {
+	if x != nil && x.At != nil {
+		return *x.At
+	}
+	return 0
+}
+
+func (x *DeleteRangeRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
+type DeleteRangeResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The deletion's at, which is the same for all pages.
+	Timestamp uint64 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// It omits the deletes whose outcome was unknown.
+	DeletedCount uint64 `protobuf:"varint,2,opt,name=deleted_count,json=deletedCount,proto3" json:"deleted_count,omitempty"`
+	// Empty once the deletion is complete.
+	NextPageToken string `protobuf:"bytes,3,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	// At or above this page's tombstones, for the after of later calls.
+	SessionTimestamp uint64 `protobuf:"varint,4,opt,name=session_timestamp,json=sessionTimestamp,proto3" json:"session_timestamp,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *DeleteRangeResponse) Reset() {
+	*x = DeleteRangeResponse{}
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteRangeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteRangeResponse) ProtoMessage() {}
+
+func (x *DeleteRangeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteRangeResponse.ProtoReflect.Descriptor instead.
+func (*DeleteRangeResponse) Descriptor() ([]byte, []int) {
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *DeleteRangeResponse) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *DeleteRangeResponse) GetDeletedCount() uint64 {
+	if x != nil {
+		return x.DeletedCount
+	}
+	return 0
+}
+
+func (x *DeleteRangeResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
+func (x *DeleteRangeResponse) GetSessionTimestamp() uint64 {
+	if x != nil {
+		return x.SessionTimestamp
+	}
+	return 0
+}
+
 type GetRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Tenant   string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
@@ -1577,7 +1752,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[20]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1589,7 +1764,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[20]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1602,7 +1777,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{20}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetRequest) GetTenant() string {
@@ -1667,7 +1842,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[21]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1679,7 +1854,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[21]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1692,7 +1867,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{21}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetResponse) GetTimestamp() uint64 {
@@ -1733,7 +1908,7 @@ type MultiGetRequest struct {
 
 func (x *MultiGetRequest) Reset() {
 	*x = MultiGetRequest{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[22]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1745,7 +1920,7 @@ func (x *MultiGetRequest) String() string {
 func (*MultiGetRequest) ProtoMessage() {}
 
 func (x *MultiGetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[22]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1758,7 +1933,7 @@ func (x *MultiGetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MultiGetRequest.ProtoReflect.Descriptor instead.
 func (*MultiGetRequest) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{22}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *MultiGetRequest) GetTenant() string {
@@ -1824,7 +1999,7 @@ type GetResult struct {
 
 func (x *GetResult) Reset() {
 	*x = GetResult{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[23]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1836,7 +2011,7 @@ func (x *GetResult) String() string {
 func (*GetResult) ProtoMessage() {}
 
 func (x *GetResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[23]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1849,7 +2024,7 @@ func (x *GetResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResult.ProtoReflect.Descriptor instead.
 func (*GetResult) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{23}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetResult) GetKey() []byte {
@@ -1892,7 +2067,7 @@ type MultiGetResponse struct {
 
 func (x *MultiGetResponse) Reset() {
 	*x = MultiGetResponse{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[24]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1904,7 +2079,7 @@ func (x *MultiGetResponse) String() string {
 func (*MultiGetResponse) ProtoMessage() {}
 
 func (x *MultiGetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[24]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1917,7 +2092,7 @@ func (x *MultiGetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MultiGetResponse.ProtoReflect.Descriptor instead.
 func (*MultiGetResponse) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{24}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *MultiGetResponse) GetTimestamp() uint64 {
@@ -1975,7 +2150,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[25]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1987,7 +2162,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[25]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2000,7 +2175,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{25}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ScanRequest) GetTenant() string {
@@ -2136,7 +2311,7 @@ type Item struct {
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[26]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2148,7 +2323,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[26]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2161,7 +2336,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{26}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Item) GetKey() []byte {
@@ -2207,7 +2382,7 @@ type ScanResponse struct {
 
 func (x *ScanResponse) Reset() {
 	*x = ScanResponse{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[27]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2219,7 +2394,7 @@ func (x *ScanResponse) String() string {
 func (*ScanResponse) ProtoMessage() {}
 
 func (x *ScanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[27]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2232,7 +2407,7 @@ func (x *ScanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
 func (*ScanResponse) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{27}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ScanResponse) GetTimestamp() uint64 {
@@ -2282,7 +2457,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[28]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2294,7 +2469,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[28]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2307,7 +2482,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{28}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *HistoryRequest) GetTenant() string {
@@ -2385,7 +2560,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[29]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2397,7 +2572,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[29]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2410,7 +2585,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{29}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Version) GetTimestamp() uint64 {
@@ -2450,7 +2625,7 @@ type HistoryResponse struct {
 
 func (x *HistoryResponse) Reset() {
 	*x = HistoryResponse{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[30]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2462,7 +2637,7 @@ func (x *HistoryResponse) String() string {
 func (*HistoryResponse) ProtoMessage() {}
 
 func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[30]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2475,7 +2650,7 @@ func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryResponse.ProtoReflect.Descriptor instead.
 func (*HistoryResponse) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{30}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *HistoryResponse) GetTimestamp() uint64 {
@@ -2537,7 +2712,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[31]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2549,7 +2724,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[31]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2562,7 +2737,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{31}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *WatchRequest) GetTenant() string {
@@ -2685,7 +2860,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[32]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2697,7 +2872,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[32]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2710,7 +2885,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{32}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Event) GetType() EventType {
@@ -2772,7 +2947,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[33]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2784,7 +2959,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[33]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2797,7 +2972,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{33}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *WatchResponse) GetEvents() []*Event {
@@ -2818,7 +2993,7 @@ type PartitionCursorRequest struct {
 
 func (x *PartitionCursorRequest) Reset() {
 	*x = PartitionCursorRequest{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[34]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2830,7 +3005,7 @@ func (x *PartitionCursorRequest) String() string {
 func (*PartitionCursorRequest) ProtoMessage() {}
 
 func (x *PartitionCursorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[34]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2843,7 +3018,7 @@ func (x *PartitionCursorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionCursorRequest.ProtoReflect.Descriptor instead.
 func (*PartitionCursorRequest) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{34}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *PartitionCursorRequest) GetCursor() string {
@@ -2870,7 +3045,7 @@ type PartitionCursorResponse struct {
 
 func (x *PartitionCursorResponse) Reset() {
 	*x = PartitionCursorResponse{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[35]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2882,7 +3057,7 @@ func (x *PartitionCursorResponse) String() string {
 func (*PartitionCursorResponse) ProtoMessage() {}
 
 func (x *PartitionCursorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[35]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2895,7 +3070,7 @@ func (x *PartitionCursorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionCursorResponse.ProtoReflect.Descriptor instead.
 func (*PartitionCursorResponse) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{35}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *PartitionCursorResponse) GetCursors() []string {
@@ -2922,7 +3097,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[36]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2934,7 +3109,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[36]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2947,7 +3122,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{36}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Snapshot) GetId() uint64 {
@@ -3005,7 +3180,7 @@ type CreateSnapshotRequest struct {
 
 func (x *CreateSnapshotRequest) Reset() {
 	*x = CreateSnapshotRequest{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[37]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3017,7 +3192,7 @@ func (x *CreateSnapshotRequest) String() string {
 func (*CreateSnapshotRequest) ProtoMessage() {}
 
 func (x *CreateSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[37]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3030,7 +3205,7 @@ func (x *CreateSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*CreateSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{37}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *CreateSnapshotRequest) GetTenant() string {
@@ -3087,7 +3262,7 @@ type DeleteSnapshotRequest struct {
 
 func (x *DeleteSnapshotRequest) Reset() {
 	*x = DeleteSnapshotRequest{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[38]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3099,7 +3274,7 @@ func (x *DeleteSnapshotRequest) String() string {
 func (*DeleteSnapshotRequest) ProtoMessage() {}
 
 func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[38]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3112,7 +3287,7 @@ func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{38}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *DeleteSnapshotRequest) GetTenant() string {
@@ -3144,7 +3319,7 @@ type DeleteSnapshotResponse struct {
 
 func (x *DeleteSnapshotResponse) Reset() {
 	*x = DeleteSnapshotResponse{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[39]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3156,7 +3331,7 @@ func (x *DeleteSnapshotResponse) String() string {
 func (*DeleteSnapshotResponse) ProtoMessage() {}
 
 func (x *DeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[39]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3169,7 +3344,7 @@ func (x *DeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{39}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{41}
 }
 
 type ListSnapshotsRequest struct {
@@ -3183,7 +3358,7 @@ type ListSnapshotsRequest struct {
 
 func (x *ListSnapshotsRequest) Reset() {
 	*x = ListSnapshotsRequest{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[40]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3195,7 +3370,7 @@ func (x *ListSnapshotsRequest) String() string {
 func (*ListSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[40]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3208,7 +3383,7 @@ func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{40}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ListSnapshotsRequest) GetTenant() string {
@@ -3234,7 +3409,7 @@ type ListSnapshotsResponse struct {
 
 func (x *ListSnapshotsResponse) Reset() {
 	*x = ListSnapshotsResponse{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[41]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3246,7 +3421,7 @@ func (x *ListSnapshotsResponse) String() string {
 func (*ListSnapshotsResponse) ProtoMessage() {}
 
 func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[41]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3259,7 +3434,7 @@ func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{41}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ListSnapshotsResponse) GetSnapshots() []*Snapshot {
@@ -3279,7 +3454,7 @@ type GetWatermarkRequest struct {
 
 func (x *GetWatermarkRequest) Reset() {
 	*x = GetWatermarkRequest{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[42]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3291,7 +3466,7 @@ func (x *GetWatermarkRequest) String() string {
 func (*GetWatermarkRequest) ProtoMessage() {}
 
 func (x *GetWatermarkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[42]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3304,7 +3479,7 @@ func (x *GetWatermarkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWatermarkRequest.ProtoReflect.Descriptor instead.
 func (*GetWatermarkRequest) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{42}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *GetWatermarkRequest) GetTenant() string {
@@ -3333,7 +3508,7 @@ type GetWatermarkResponse struct {
 
 func (x *GetWatermarkResponse) Reset() {
 	*x = GetWatermarkResponse{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[43]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3345,7 +3520,7 @@ func (x *GetWatermarkResponse) String() string {
 func (*GetWatermarkResponse) ProtoMessage() {}
 
 func (x *GetWatermarkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[43]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3358,7 +3533,7 @@ func (x *GetWatermarkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWatermarkResponse.ProtoReflect.Descriptor instead.
 func (*GetWatermarkResponse) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{43}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *GetWatermarkResponse) GetWatermark() uint64 {
@@ -3386,7 +3561,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[44]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3398,7 +3573,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[44]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3411,7 +3586,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{44}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *LocateRequest) GetTenant() string {
@@ -3447,7 +3622,7 @@ type LocateResponse struct {
 
 func (x *LocateResponse) Reset() {
 	*x = LocateResponse{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[45]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3459,7 +3634,7 @@ func (x *LocateResponse) String() string {
 func (*LocateResponse) ProtoMessage() {}
 
 func (x *LocateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[45]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3472,7 +3647,7 @@ func (x *LocateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateResponse.ProtoReflect.Descriptor instead.
 func (*LocateResponse) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{45}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *LocateResponse) GetShardId() uint64 {
@@ -3506,7 +3681,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[46]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3518,7 +3693,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[46]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3531,7 +3706,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{46}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *RevokeTokenRequest) GetId() uint64 {
@@ -3551,7 +3726,7 @@ type RevokeTokenResponse struct {
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[47]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3563,7 +3738,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[47]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3576,7 +3751,7 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{47}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *RevokeTokenResponse) GetUnconfirmedNodes() []*RevokeTokenResponse_UnconfirmedNode {
@@ -3594,7 +3769,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[48]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3606,7 +3781,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[48]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3619,7 +3794,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{48}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{50}
 }
 
 type Node struct {
@@ -3654,7 +3829,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[49]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3666,7 +3841,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[49]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3679,7 +3854,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{49}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Node) GetId() uint64 {
@@ -3825,7 +4000,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[50]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3837,7 +4012,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[50]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3850,7 +4025,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{50}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *GetStatusResponse) GetNodes() []*Node {
@@ -3967,7 +4142,7 @@ type RecoveryWait struct {
 
 func (x *RecoveryWait) Reset() {
 	*x = RecoveryWait{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[51]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3979,7 +4154,7 @@ func (x *RecoveryWait) String() string {
 func (*RecoveryWait) ProtoMessage() {}
 
 func (x *RecoveryWait) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[51]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3992,7 +4167,7 @@ func (x *RecoveryWait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryWait.ProtoReflect.Descriptor instead.
 func (*RecoveryWait) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{51}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *RecoveryWait) GetNodeId() uint64 {
@@ -4041,7 +4216,7 @@ type RevokeTokenResponse_UnconfirmedNode struct {
 
 func (x *RevokeTokenResponse_UnconfirmedNode) Reset() {
 	*x = RevokeTokenResponse_UnconfirmedNode{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[52]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4053,7 +4228,7 @@ func (x *RevokeTokenResponse_UnconfirmedNode) String() string {
 func (*RevokeTokenResponse_UnconfirmedNode) ProtoMessage() {}
 
 func (x *RevokeTokenResponse_UnconfirmedNode) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[52]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4066,7 +4241,7 @@ func (x *RevokeTokenResponse_UnconfirmedNode) ProtoReflect() protoreflect.Messag
 
 // Deprecated: Use RevokeTokenResponse_UnconfirmedNode.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse_UnconfirmedNode) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{47, 0}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{49, 0}
 }
 
 func (x *RevokeTokenResponse_UnconfirmedNode) GetId() uint64 {
@@ -4207,7 +4382,26 @@ const file_api_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\ttenant_id\x18\x02 \x01(\x04R\btenantId\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\x04R\x05after\x12/\n" +
 	"\x05items\x18\x04 \x03(\v2\x19.driftproof.v1.AtomicItemR\x05items\x12'\n" +
-	"\x0fidempotency_key\x18\x06 \x01(\tR\x0eidempotencyKey\"\xea\x01\n" +
+	"\x0fidempotency_key\x18\x06 \x01(\tR\x0eidempotencyKey\"\x86\x02\n" +
+	"\x12DeleteRangeRequest\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1b\n" +
+	"\ttenant_id\x18\x02 \x01(\x04R\btenantId\x12\x14\n" +
+	"\x05after\x18\x03 \x01(\x04R\x05after\x12\x1b\n" +
+	"\x06prefix\x18\x04 \x01(\fH\x00R\x06prefix\x88\x01\x01\x12\x19\n" +
+	"\x05start\x18\x05 \x01(\fH\x01R\x05start\x88\x01\x01\x12\x15\n" +
+	"\x03end\x18\x06 \x01(\fH\x02R\x03end\x88\x01\x01\x12\x13\n" +
+	"\x02at\x18\a \x01(\x04H\x03R\x02at\x88\x01\x01\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\b \x01(\tR\tpageTokenB\t\n" +
+	"\a_prefixB\b\n" +
+	"\x06_startB\x06\n" +
+	"\x04_endB\x05\n" +
+	"\x03_at\"\xad\x01\n" +
+	"\x13DeleteRangeResponse\x12\x1c\n" +
+	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12#\n" +
+	"\rdeleted_count\x18\x02 \x01(\x04R\fdeletedCount\x12&\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\x12+\n" +
+	"\x11session_timestamp\x18\x04 \x01(\x04R\x10sessionTimestamp\"\xea\x01\n" +
 	"\n" +
 	"GetRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1b\n" +
@@ -4436,7 +4630,7 @@ const file_api_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x11EVENT_TYPE_DELETE\x10\x02\x12\x17\n" +
 	"\x13EVENT_TYPE_RESOLVED\x10\x03\x12\x1d\n" +
 	"\x19EVENT_TYPE_TENANT_CREATED\x10\x04\x12\x1d\n" +
-	"\x19EVENT_TYPE_TENANT_DELETED\x10\x052\xa1\x0e\n" +
+	"\x19EVENT_TYPE_TENANT_DELETED\x10\x052\xf7\x0e\n" +
 	"\n" +
 	"Driftproof\x12I\n" +
 	"\fCreateTenant\x12\".driftproof.v1.CreateTenantRequest\x1a\x15.driftproof.v1.Tenant\x12C\n" +
@@ -4449,7 +4643,8 @@ const file_api_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x06Delete\x12\x1c.driftproof.v1.DeleteRequest\x1a\x1c.driftproof.v1.WriteResponse\x12Q\n" +
 	"\n" +
 	"WriteBatch\x12 .driftproof.v1.WriteBatchRequest\x1a!.driftproof.v1.WriteBatchResponse\x12N\n" +
-	"\vWriteAtomic\x12!.driftproof.v1.WriteAtomicRequest\x1a\x1c.driftproof.v1.WriteResponse\x12<\n" +
+	"\vWriteAtomic\x12!.driftproof.v1.WriteAtomicRequest\x1a\x1c.driftproof.v1.WriteResponse\x12T\n" +
+	"\vDeleteRange\x12!.driftproof.v1.DeleteRangeRequest\x1a\".driftproof.v1.DeleteRangeResponse\x12<\n" +
 	"\x03Get\x12\x19.driftproof.v1.GetRequest\x1a\x1a.driftproof.v1.GetResponse\x12K\n" +
 	"\bMultiGet\x12\x1e.driftproof.v1.MultiGetRequest\x1a\x1f.driftproof.v1.MultiGetResponse\x12?\n" +
 	"\x04Scan\x12\x1a.driftproof.v1.ScanRequest\x1a\x1b.driftproof.v1.ScanResponse\x12H\n" +
@@ -4477,7 +4672,7 @@ func file_api_driftproof_v1_driftproof_proto_rawDescGZIP() []byte {
 }
 
 var file_api_driftproof_v1_driftproof_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_driftproof_v1_driftproof_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
+var file_api_driftproof_v1_driftproof_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
 var file_api_driftproof_v1_driftproof_proto_goTypes = []any{
 	(Consistency)(0),                            // 0: driftproof.v1.Consistency
 	(EventType)(0),                              // 1: driftproof.v1.EventType
@@ -4501,39 +4696,41 @@ var file_api_driftproof_v1_driftproof_proto_goTypes = []any{
 	(*WriteBatchResponse)(nil),                  // 19: driftproof.v1.WriteBatchResponse
 	(*AtomicItem)(nil),                          // 20: driftproof.v1.AtomicItem
 	(*WriteAtomicRequest)(nil),                  // 21: driftproof.v1.WriteAtomicRequest
-	(*GetRequest)(nil),                          // 22: driftproof.v1.GetRequest
-	(*GetResponse)(nil),                         // 23: driftproof.v1.GetResponse
-	(*MultiGetRequest)(nil),                     // 24: driftproof.v1.MultiGetRequest
-	(*GetResult)(nil),                           // 25: driftproof.v1.GetResult
-	(*MultiGetResponse)(nil),                    // 26: driftproof.v1.MultiGetResponse
-	(*ScanRequest)(nil),                         // 27: driftproof.v1.ScanRequest
-	(*Item)(nil),                                // 28: driftproof.v1.Item
-	(*ScanResponse)(nil),                        // 29: driftproof.v1.ScanResponse
-	(*HistoryRequest)(nil),                      // 30: driftproof.v1.HistoryRequest
-	(*Version)(nil),                             // 31: driftproof.v1.Version
-	(*HistoryResponse)(nil),                     // 32: driftproof.v1.HistoryResponse
-	(*WatchRequest)(nil),                        // 33: driftproof.v1.WatchRequest
-	(*Event)(nil),                               // 34: driftproof.v1.Event
-	(*WatchResponse)(nil),                       // 35: driftproof.v1.WatchResponse
-	(*PartitionCursorRequest)(nil),              // 36: driftproof.v1.PartitionCursorRequest
-	(*PartitionCursorResponse)(nil),             // 37: driftproof.v1.PartitionCursorResponse
-	(*Snapshot)(nil),                            // 38: driftproof.v1.Snapshot
-	(*CreateSnapshotRequest)(nil),               // 39: driftproof.v1.CreateSnapshotRequest
-	(*DeleteSnapshotRequest)(nil),               // 40: driftproof.v1.DeleteSnapshotRequest
-	(*DeleteSnapshotResponse)(nil),              // 41: driftproof.v1.DeleteSnapshotResponse
-	(*ListSnapshotsRequest)(nil),                // 42: driftproof.v1.ListSnapshotsRequest
-	(*ListSnapshotsResponse)(nil),               // 43: driftproof.v1.ListSnapshotsResponse
-	(*GetWatermarkRequest)(nil),                 // 44: driftproof.v1.GetWatermarkRequest
-	(*GetWatermarkResponse)(nil),                // 45: driftproof.v1.GetWatermarkResponse
-	(*LocateRequest)(nil),                       // 46: driftproof.v1.LocateRequest
-	(*LocateResponse)(nil),                      // 47: driftproof.v1.LocateResponse
-	(*RevokeTokenRequest)(nil),                  // 48: driftproof.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),                 // 49: driftproof.v1.RevokeTokenResponse
-	(*GetStatusRequest)(nil),                    // 50: driftproof.v1.GetStatusRequest
-	(*Node)(nil),                                // 51: driftproof.v1.Node
-	(*GetStatusResponse)(nil),                   // 52: driftproof.v1.GetStatusResponse
-	(*RecoveryWait)(nil),                        // 53: driftproof.v1.RecoveryWait
-	(*RevokeTokenResponse_UnconfirmedNode)(nil), // 54: driftproof.v1.RevokeTokenResponse.UnconfirmedNode
+	(*DeleteRangeRequest)(nil),                  // 22: driftproof.v1.DeleteRangeRequest
+	(*DeleteRangeResponse)(nil),                 // 23: driftproof.v1.DeleteRangeResponse
+	(*GetRequest)(nil),                          // 24: driftproof.v1.GetRequest
+	(*GetResponse)(nil),                         // 25: driftproof.v1.GetResponse
+	(*MultiGetRequest)(nil),                     // 26: driftproof.v1.MultiGetRequest
+	(*GetResult)(nil),                           // 27: driftproof.v1.GetResult
+	(*MultiGetResponse)(nil),                    // 28: driftproof.v1.MultiGetResponse
+	(*ScanRequest)(nil),                         // 29: driftproof.v1.ScanRequest
+	(*Item)(nil),                                // 30: driftproof.v1.Item
+	(*ScanResponse)(nil),                        // 31: driftproof.v1.ScanResponse
+	(*HistoryRequest)(nil),                      // 32: driftproof.v1.HistoryRequest
+	(*Version)(nil),                             // 33: driftproof.v1.Version
+	(*HistoryResponse)(nil),                     // 34: driftproof.v1.HistoryResponse
+	(*WatchRequest)(nil),                        // 35: driftproof.v1.WatchRequest
+	(*Event)(nil),                               // 36: driftproof.v1.Event
+	(*WatchResponse)(nil),                       // 37: driftproof.v1.WatchResponse
+	(*PartitionCursorRequest)(nil),              // 38: driftproof.v1.PartitionCursorRequest
+	(*PartitionCursorResponse)(nil),             // 39: driftproof.v1.PartitionCursorResponse
+	(*Snapshot)(nil),                            // 40: driftproof.v1.Snapshot
+	(*CreateSnapshotRequest)(nil),               // 41: driftproof.v1.CreateSnapshotRequest
+	(*DeleteSnapshotRequest)(nil),               // 42: driftproof.v1.DeleteSnapshotRequest
+	(*DeleteSnapshotResponse)(nil),              // 43: driftproof.v1.DeleteSnapshotResponse
+	(*ListSnapshotsRequest)(nil),                // 44: driftproof.v1.ListSnapshotsRequest
+	(*ListSnapshotsResponse)(nil),               // 45: driftproof.v1.ListSnapshotsResponse
+	(*GetWatermarkRequest)(nil),                 // 46: driftproof.v1.GetWatermarkRequest
+	(*GetWatermarkResponse)(nil),                // 47: driftproof.v1.GetWatermarkResponse
+	(*LocateRequest)(nil),                       // 48: driftproof.v1.LocateRequest
+	(*LocateResponse)(nil),                      // 49: driftproof.v1.LocateResponse
+	(*RevokeTokenRequest)(nil),                  // 50: driftproof.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),                 // 51: driftproof.v1.RevokeTokenResponse
+	(*GetStatusRequest)(nil),                    // 52: driftproof.v1.GetStatusRequest
+	(*Node)(nil),                                // 53: driftproof.v1.Node
+	(*GetStatusResponse)(nil),                   // 54: driftproof.v1.GetStatusResponse
+	(*RecoveryWait)(nil),                        // 55: driftproof.v1.RecoveryWait
+	(*RevokeTokenResponse_UnconfirmedNode)(nil), // 56: driftproof.v1.RevokeTokenResponse.UnconfirmedNode
 }
 var file_api_driftproof_v1_driftproof_proto_depIdxs = []int32{
 	2,  // 0: driftproof.v1.ListTenantsResponse.tenants:type_name -> driftproof.v1.Tenant
@@ -4544,17 +4741,17 @@ var file_api_driftproof_v1_driftproof_proto_depIdxs = []int32{
 	20, // 5: driftproof.v1.WriteAtomicRequest.items:type_name -> driftproof.v1.AtomicItem
 	0,  // 6: driftproof.v1.GetRequest.consistency:type_name -> driftproof.v1.Consistency
 	0,  // 7: driftproof.v1.MultiGetRequest.consistency:type_name -> driftproof.v1.Consistency
-	25, // 8: driftproof.v1.MultiGetResponse.results:type_name -> driftproof.v1.GetResult
+	27, // 8: driftproof.v1.MultiGetResponse.results:type_name -> driftproof.v1.GetResult
 	0,  // 9: driftproof.v1.ScanRequest.consistency:type_name -> driftproof.v1.Consistency
-	28, // 10: driftproof.v1.ScanResponse.items:type_name -> driftproof.v1.Item
+	30, // 10: driftproof.v1.ScanResponse.items:type_name -> driftproof.v1.Item
 	0,  // 11: driftproof.v1.HistoryRequest.consistency:type_name -> driftproof.v1.Consistency
-	31, // 12: driftproof.v1.HistoryResponse.items:type_name -> driftproof.v1.Version
+	33, // 12: driftproof.v1.HistoryResponse.items:type_name -> driftproof.v1.Version
 	1,  // 13: driftproof.v1.Event.type:type_name -> driftproof.v1.EventType
-	34, // 14: driftproof.v1.WatchResponse.events:type_name -> driftproof.v1.Event
-	38, // 15: driftproof.v1.ListSnapshotsResponse.snapshots:type_name -> driftproof.v1.Snapshot
-	54, // 16: driftproof.v1.RevokeTokenResponse.unconfirmed_nodes:type_name -> driftproof.v1.RevokeTokenResponse.UnconfirmedNode
-	51, // 17: driftproof.v1.GetStatusResponse.nodes:type_name -> driftproof.v1.Node
-	53, // 18: driftproof.v1.GetStatusResponse.recovery_waits:type_name -> driftproof.v1.RecoveryWait
+	36, // 14: driftproof.v1.WatchResponse.events:type_name -> driftproof.v1.Event
+	40, // 15: driftproof.v1.ListSnapshotsResponse.snapshots:type_name -> driftproof.v1.Snapshot
+	56, // 16: driftproof.v1.RevokeTokenResponse.unconfirmed_nodes:type_name -> driftproof.v1.RevokeTokenResponse.UnconfirmedNode
+	53, // 17: driftproof.v1.GetStatusResponse.nodes:type_name -> driftproof.v1.Node
+	55, // 18: driftproof.v1.GetStatusResponse.recovery_waits:type_name -> driftproof.v1.RecoveryWait
 	3,  // 19: driftproof.v1.Driftproof.CreateTenant:input_type -> driftproof.v1.CreateTenantRequest
 	4,  // 20: driftproof.v1.Driftproof.GetTenant:input_type -> driftproof.v1.GetTenantRequest
 	5,  // 21: driftproof.v1.Driftproof.ListTenants:input_type -> driftproof.v1.ListTenantsRequest
@@ -4565,44 +4762,46 @@ var file_api_driftproof_v1_driftproof_proto_depIdxs = []int32{
 	14, // 26: driftproof.v1.Driftproof.Delete:input_type -> driftproof.v1.DeleteRequest
 	17, // 27: driftproof.v1.Driftproof.WriteBatch:input_type -> driftproof.v1.WriteBatchRequest
 	21, // 28: driftproof.v1.Driftproof.WriteAtomic:input_type -> driftproof.v1.WriteAtomicRequest
-	22, // 29: driftproof.v1.Driftproof.Get:input_type -> driftproof.v1.GetRequest
-	24, // 30: driftproof.v1.Driftproof.MultiGet:input_type -> driftproof.v1.MultiGetRequest
-	27, // 31: driftproof.v1.Driftproof.Scan:input_type -> driftproof.v1.ScanRequest
-	30, // 32: driftproof.v1.Driftproof.History:input_type -> driftproof.v1.HistoryRequest
-	33, // 33: driftproof.v1.Driftproof.Watch:input_type -> driftproof.v1.WatchRequest
-	36, // 34: driftproof.v1.Driftproof.PartitionCursor:input_type -> driftproof.v1.PartitionCursorRequest
-	39, // 35: driftproof.v1.Driftproof.CreateSnapshot:input_type -> driftproof.v1.CreateSnapshotRequest
-	40, // 36: driftproof.v1.Driftproof.DeleteSnapshot:input_type -> driftproof.v1.DeleteSnapshotRequest
-	42, // 37: driftproof.v1.Driftproof.ListSnapshots:input_type -> driftproof.v1.ListSnapshotsRequest
-	44, // 38: driftproof.v1.Driftproof.GetWatermark:input_type -> driftproof.v1.GetWatermarkRequest
-	46, // 39: driftproof.v1.Driftproof.Locate:input_type -> driftproof.v1.LocateRequest
-	50, // 40: driftproof.v1.Driftproof.GetStatus:input_type -> driftproof.v1.GetStatusRequest
-	48, // 41: driftproof.v1.Driftproof.RevokeToken:input_type -> driftproof.v1.RevokeTokenRequest
-	2,  // 42: driftproof.v1.Driftproof.CreateTenant:output_type -> driftproof.v1.Tenant
-	2,  // 43: driftproof.v1.Driftproof.GetTenant:output_type -> driftproof.v1.Tenant
-	6,  // 44: driftproof.v1.Driftproof.ListTenants:output_type -> driftproof.v1.ListTenantsResponse
-	8,  // 45: driftproof.v1.Driftproof.GetUsage:output_type -> driftproof.v1.GetUsageResponse
-	10, // 46: driftproof.v1.Driftproof.ListUsage:output_type -> driftproof.v1.ListUsageResponse
-	12, // 47: driftproof.v1.Driftproof.DeleteTenant:output_type -> driftproof.v1.DeleteTenantResponse
-	15, // 48: driftproof.v1.Driftproof.Put:output_type -> driftproof.v1.WriteResponse
-	15, // 49: driftproof.v1.Driftproof.Delete:output_type -> driftproof.v1.WriteResponse
-	19, // 50: driftproof.v1.Driftproof.WriteBatch:output_type -> driftproof.v1.WriteBatchResponse
-	15, // 51: driftproof.v1.Driftproof.WriteAtomic:output_type -> driftproof.v1.WriteResponse
-	23, // 52: driftproof.v1.Driftproof.Get:output_type -> driftproof.v1.GetResponse
-	26, // 53: driftproof.v1.Driftproof.MultiGet:output_type -> driftproof.v1.MultiGetResponse
-	29, // 54: driftproof.v1.Driftproof.Scan:output_type -> driftproof.v1.ScanResponse
-	32, // 55: driftproof.v1.Driftproof.History:output_type -> driftproof.v1.HistoryResponse
-	35, // 56: driftproof.v1.Driftproof.Watch:output_type -> driftproof.v1.WatchResponse
-	37, // 57: driftproof.v1.Driftproof.PartitionCursor:output_type -> driftproof.v1.PartitionCursorResponse
-	38, // 58: driftproof.v1.Driftproof.CreateSnapshot:output_type -> driftproof.v1.Snapshot
-	41, // 59: driftproof.v1.Driftproof.DeleteSnapshot:output_type -> driftproof.v1.DeleteSnapshotResponse
-	43, // 60: driftproof.v1.Driftproof.ListSnapshots:output_type -> driftproof.v1.ListSnapshotsResponse
-	45, // 61: driftproof.v1.Driftproof.GetWatermark:output_type -> driftproof.v1.GetWatermarkResponse
-	47, // 62: driftproof.v1.Driftproof.Locate:output_type -> driftproof.v1.LocateResponse
-	52, // 63: driftproof.v1.Driftproof.GetStatus:output_type -> driftproof.v1.GetStatusResponse
-	49, // 64: driftproof.v1.Driftproof.RevokeToken:output_type -> driftproof.v1.RevokeTokenResponse
-	42, // [42:65] is the sub-list for method output_type
-	19, // [19:42] is the sub-list for method input_type
+	22, // 29: driftproof.v1.Driftproof.DeleteRange:input_type -> driftproof.v1.DeleteRangeRequest
+	24, // 30: driftproof.v1.Driftproof.Get:input_type -> driftproof.v1.GetRequest
+	26, // 31: driftproof.v1.Driftproof.MultiGet:input_type -> driftproof.v1.MultiGetRequest
+	29, // 32: driftproof.v1.Driftproof.Scan:input_type -> driftproof.v1.ScanRequest
+	32, // 33: driftproof.v1.Driftproof.History:input_type -> driftproof.v1.HistoryRequest
+	35, // 34: driftproof.v1.Driftproof.Watch:input_type -> driftproof.v1.WatchRequest
+	38, // 35: driftproof.v1.Driftproof.PartitionCursor:input_type -> driftproof.v1.PartitionCursorRequest
+	41, // 36: driftproof.v1.Driftproof.CreateSnapshot:input_type -> driftproof.v1.CreateSnapshotRequest
+	42, // 37: driftproof.v1.Driftproof.DeleteSnapshot:input_type -> driftproof.v1.DeleteSnapshotRequest
+	44, // 38: driftproof.v1.Driftproof.ListSnapshots:input_type -> driftproof.v1.ListSnapshotsRequest
+	46, // 39: driftproof.v1.Driftproof.GetWatermark:input_type -> driftproof.v1.GetWatermarkRequest
+	48, // 40: driftproof.v1.Driftproof.Locate:input_type -> driftproof.v1.LocateRequest
+	52, // 41: driftproof.v1.Driftproof.GetStatus:input_type -> driftproof.v1.GetStatusRequest
+	50, // 42: driftproof.v1.Driftproof.RevokeToken:input_type -> driftproof.v1.RevokeTokenRequest
+	2,  // 43: driftproof.v1.Driftproof.CreateTenant:output_type -> driftproof.v1.Tenant
+	2,  // 44: driftproof.v1.Driftproof.GetTenant:output_type -> driftproof.v1.Tenant
+	6,  // 45: driftproof.v1.Driftproof.ListTenants:output_type -> driftproof.v1.ListTenantsResponse
+	8,  // 46: driftproof.v1.Driftproof.GetUsage:output_type -> driftproof.v1.GetUsageResponse
+	10, // 47: driftproof.v1.Driftproof.ListUsage:output_type -> driftproof.v1.ListUsageResponse
+	12, // 48: driftproof.v1.Driftproof.DeleteTenant:output_type -> driftproof.v1.DeleteTenantResponse
+	15, // 49: driftproof.v1.Driftproof.Put:output_type -> driftproof.v1.WriteResponse
+	15, // 50: driftproof.v1.Driftproof.Delete:output_type -> driftproof.v1.WriteResponse
+	19, // 51: driftproof.v1.Driftproof.WriteBatch:output_type -> driftproof.v1.WriteBatchResponse
+	15, // 52: driftproof.v1.Driftproof.WriteAtomic:output_type -> driftproof.v1.WriteResponse
+	23, // 53: driftproof.v1.Driftproof.DeleteRange:output_type -> driftproof.v1.DeleteRangeResponse
+	25, // 54: driftproof.v1.Driftproof.Get:output_type -> driftproof.v1.GetResponse
+	28, // 55: driftproof.v1.Driftproof.MultiGet:output_type -> driftproof.v1.MultiGetResponse
+	31, // 56: driftproof.v1.Driftproof.Scan:output_type -> driftproof.v1.ScanResponse
+	34, // 57: driftproof.v1.Driftproof.History:output_type -> driftproof.v1.HistoryResponse
+	37, // 58: driftproof.v1.Driftproof.Watch:output_type -> driftproof.v1.WatchResponse
+	39, // 59: driftproof.v1.Driftproof.PartitionCursor:output_type -> driftproof.v1.PartitionCursorResponse
+	40, // 60: driftproof.v1.Driftproof.CreateSnapshot:output_type -> driftproof.v1.Snapshot
+	43, // 61: driftproof.v1.Driftproof.DeleteSnapshot:output_type -> driftproof.v1.DeleteSnapshotResponse
+	45, // 62: driftproof.v1.Driftproof.ListSnapshots:output_type -> driftproof.v1.ListSnapshotsResponse
+	47, // 63: driftproof.v1.Driftproof.GetWatermark:output_type -> driftproof.v1.GetWatermarkResponse
+	49, // 64: driftproof.v1.Driftproof.Locate:output_type -> driftproof.v1.LocateResponse
+	54, // 65: driftproof.v1.Driftproof.GetStatus:output_type -> driftproof.v1.GetStatusResponse
+	51, // 66: driftproof.v1.Driftproof.RevokeToken:output_type -> driftproof.v1.RevokeTokenResponse
+	43, // [43:67] is the sub-list for method output_type
+	19, // [19:43] is the sub-list for method input_type
 	19, // [19:19] is the sub-list for extension type_name
 	19, // [19:19] is the sub-list for extension extendee
 	0,  // [0:19] is the sub-list for field type_name
@@ -4622,17 +4821,18 @@ func file_api_driftproof_v1_driftproof_proto_init() {
 	file_api_driftproof_v1_driftproof_proto_msgTypes[18].OneofWrappers = []any{}
 	file_api_driftproof_v1_driftproof_proto_msgTypes[20].OneofWrappers = []any{}
 	file_api_driftproof_v1_driftproof_proto_msgTypes[22].OneofWrappers = []any{}
-	file_api_driftproof_v1_driftproof_proto_msgTypes[25].OneofWrappers = []any{}
-	file_api_driftproof_v1_driftproof_proto_msgTypes[28].OneofWrappers = []any{}
-	file_api_driftproof_v1_driftproof_proto_msgTypes[31].OneofWrappers = []any{}
-	file_api_driftproof_v1_driftproof_proto_msgTypes[37].OneofWrappers = []any{}
+	file_api_driftproof_v1_driftproof_proto_msgTypes[24].OneofWrappers = []any{}
+	file_api_driftproof_v1_driftproof_proto_msgTypes[27].OneofWrappers = []any{}
+	file_api_driftproof_v1_driftproof_proto_msgTypes[30].OneofWrappers = []any{}
+	file_api_driftproof_v1_driftproof_proto_msgTypes[33].OneofWrappers = []any{}
+	file_api_driftproof_v1_driftproof_proto_msgTypes[39].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_driftproof_v1_driftproof_proto_rawDesc), len(file_api_driftproof_v1_driftproof_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   53,
+			NumMessages:   55,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

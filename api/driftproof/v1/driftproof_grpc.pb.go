@@ -45,6 +45,7 @@ const (
 	Driftproof_Delete_FullMethodName          = "/driftproof.v1.Driftproof/Delete"
 	Driftproof_WriteBatch_FullMethodName      = "/driftproof.v1.Driftproof/WriteBatch"
 	Driftproof_WriteAtomic_FullMethodName     = "/driftproof.v1.Driftproof/WriteAtomic"
+	Driftproof_DeleteRange_FullMethodName     = "/driftproof.v1.Driftproof/DeleteRange"
 	Driftproof_Get_FullMethodName             = "/driftproof.v1.Driftproof/Get"
 	Driftproof_MultiGet_FullMethodName        = "/driftproof.v1.Driftproof/MultiGet"
 	Driftproof_Scan_FullMethodName            = "/driftproof.v1.Driftproof/Scan"
@@ -87,6 +88,8 @@ type DriftproofClient interface {
 	// Applies all items, which are in one key group, at one timestamp, or none. With condition_failed, ErrorInfo.metadata has
 	// "failed_index", "current_version" (of that item's key, or "0" if it is absent) and "timestamp" (of the evaluation).
 	WriteAtomic(ctx context.Context, in *WriteAtomicRequest, opts ...grpc.CallOption) (*WriteResponse, error)
+	// Deletes one page of the keys of a range that were last written at or below one timestamp. It is not atomic, and may be repeated.
+	DeleteRange(ctx context.Context, in *DeleteRangeRequest, opts ...grpc.CallOption) (*DeleteRangeResponse, error)
 	// Reads a key. An absent key is key_not_found, with the read's timestamp in ErrorInfo.metadata["timestamp"].
 	Get(ctx context.Context, in *GetRequest, opts ...grpc.CallOption) (*GetResponse, error)
 	// Reads several keys at one timestamp. Without at, their values were all current at one moment of the call.
@@ -218,6 +221,16 @@ func (c *driftproofClient) WriteAtomic(ctx context.Context, in *WriteAtomicReque
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(WriteResponse)
 	err := c.cc.Invoke(ctx, Driftproof_WriteAtomic_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *driftproofClient) DeleteRange(ctx context.Context, in *DeleteRangeRequest, opts ...grpc.CallOption) (*DeleteRangeResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DeleteRangeResponse)
+	err := c.cc.Invoke(ctx, Driftproof_DeleteRange_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -390,6 +403,8 @@ type DriftproofServer interface {
 	// Applies all items, which are in one key group, at one timestamp, or none. With condition_failed, ErrorInfo.metadata has
 	// "failed_index", "current_version" (of that item's key, or "0" if it is absent) and "timestamp" (of the evaluation).
 	WriteAtomic(context.Context, *WriteAtomicRequest) (*WriteResponse, error)
+	// Deletes one page of the keys of a range that were last written at or below one timestamp. It is not atomic, and may be repeated.
+	DeleteRange(context.Context, *DeleteRangeRequest) (*DeleteRangeResponse, error)
 	// Reads a key. An absent key is key_not_found, with the read's timestamp in ErrorInfo.metadata["timestamp"].
 	Get(context.Context, *GetRequest) (*GetResponse, error)
 	// Reads several keys at one timestamp. Without at, their values were all current at one moment of the call.
@@ -456,6 +471,9 @@ func (UnimplementedDriftproofServer) WriteBatch(context.Context, *WriteBatchRequ
 }
 func (UnimplementedDriftproofServer) WriteAtomic(context.Context, *WriteAtomicRequest) (*WriteResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method WriteAtomic not implemented")
+}
+func (UnimplementedDriftproofServer) DeleteRange(context.Context, *DeleteRangeRequest) (*DeleteRangeResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method DeleteRange not implemented")
 }
 func (UnimplementedDriftproofServer) Get(context.Context, *GetRequest) (*GetResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Get not implemented")
@@ -693,6 +711,24 @@ func _Driftproof_WriteAtomic_Handler(srv interface{}, ctx context.Context, dec f
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(DriftproofServer).WriteAtomic(ctx, req.(*WriteAtomicRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Driftproof_DeleteRange_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DeleteRangeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(DriftproofServer).DeleteRange(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Driftproof_DeleteRange_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(DriftproofServer).DeleteRange(ctx, req.(*DeleteRangeRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -970,6 +1006,10 @@ var Driftproof_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "WriteAtomic",
 			Handler:    _Driftproof_WriteAtomic_Handler,
+		},
+		{
+			MethodName: "DeleteRange",
+			Handler:    _Driftproof_DeleteRange_Handler,
 		},
 		{
 			MethodName: "Get",

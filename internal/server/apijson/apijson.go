@@ -81,6 +81,13 @@ type Write struct {
 	Timestamp hlc.Timestamp `json:"timestamp"`
 }
 
+// Deletion is the result of a range deletion, or of one of its pages.
+type Deletion struct {
+	Timestamp     hlc.Timestamp `json:"timestamp"`
+	DeletedCount  int           `json:"deleted_count"`
+	NextPageToken string        `json:"next_page_token"`
+}
+
 // WriteResult has either a timestamp or an error.
 type WriteResult struct {
 	Timestamp hlc.Timestamp `json:"timestamp,omitempty"`

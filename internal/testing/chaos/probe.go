@@ -47,6 +47,8 @@ type probe struct {
 	tenants []client.TenantInfo
 	// watchedCount counts the events that the watches have recorded.
 	watchedCount atomic.Int64
+	// deletionErr is set by the end of run if a range deletion has left a key.
+	deletionErr error
 }
 
 func formatProbeTenant(index int) string { return fmt.Sprint("probe-", index) }
@@ -95,6 +97,7 @@ func (p *probe) run(ctx context.Context, seed uint64) {
 	for _, tenant := range p.tenants {
 		workers.Go(func() { p.followCursor(ctx, tenant) })
 	}
+	workers.Go(func() { p.deletionErr = p.deleteRanges(ctx, rand.New(rand.NewPCG(seed, probeConcurrency))) })
 	p.startWatches(ctx, seed, workers.Go)
 	workers.Wait()
 }
@@ -234,5 +237,5 @@ func (p *probe) readBack(ctx context.Context) (err error) {
 			err = p.get(ctx, keyspace.MakeKey(tenant.ID, formatProbeKey(index)), &history.Record{IsFinal: true}, 0)
 		}
 	}
-	return err
+	return cmp.Or(p.deletionErr, err)
 }

@@ -47,6 +47,7 @@ var allOperations = []action[*worker]{
 	{weight: 2, run: (*worker).readUsage},
 	{weight: 4, run: (*worker).contendForKeys},
 	{weight: 1, run: (*worker).followCursor},
+	{weight: 1, run: (*worker).deleteRange},
 	{weight: 4, run: (*worker).startWatch},
 }
 

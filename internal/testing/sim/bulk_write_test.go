@@ -1,0 +1,79 @@
+package sim
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftproof/driftproof/internal/kvclient"
+	"github.com/driftproof/driftproof/internal/testing/history"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+func TestBulkWriteRetriedAcrossASplitTakesEffectOnce(t *testing.T) {
+	runScenario(t, Config{Retention: 20 * time.Second}, func(c *Cluster) {
+		client, other := c.NewClient(), c.NewClient()
+		tenant, keys, batchID := client.MustCreateTenant("a"), []string{"left", "right"}, c.NewIdempotencyID()
+		var writes []kvclient.Write
+		var records, overwrites []*history.Record
+		for _, key := range keys {
+			r, write := client.prepareWrite(tenant, key, Write{})
+			r.BatchID, r.Invoked = batchID, c.Now()
+			writes, records = append(writes, write), append(records, client.addRecord(r))
+		}
+		client.InterceptResponse = func(request *wire.Request, response *wire.Response) bool {
+			if overwrites != nil || request.Operation != wire.Operation_OPERATION_BULK_WRITE || response.Code != wire.Code_CODE_OK {
+				return true
+			}
+			for index, key := range keys {
+				records[index].Shard = client.lastShard
+				overwrites = append(overwrites, other.MustPut(tenant, key))
+			}
+			other.MustSplit(tenant.ID, "middle")
+			for _, node := range c.Nodes {
+				node.CutPower(1)
+				node.Start()
+			}
+			return false
+		}
+		ctx, cancel := c.driver.WithTimeout(context.Background(), 15*time.Second)
+		defer cancel()
+		require.Zero(c, client.openTenant(tenant).WriteBulk(ctx, writes))
+		for index, key := range keys {
+			require.Equal(c, overwrites[index].Timestamp, other.Get(tenant, key, Read{}).Version, "a repeated bulk write overwrote a later put")
+			require.Len(c, other.ReadHistory(tenant, key, Read{})[0].Items, 2)
+		}
+	})
+}
+
+func TestRangeDeletionSparesLaterWrites(t *testing.T) {
+	runScenario(t, Config{}, func(c *Cluster) {
+		client, other := c.NewClient(), c.NewClient()
+		tenant := client.MustCreateTenant("a")
+		for _, key := range []string{"a", "b", "before-scan", "c", "during-scan", "x", "z"} {
+			client.MustPut(tenant, key)
+		}
+		other.MustSplit(tenant.ID, "m")
+		hasInterposed := false
+		client.InterceptResponse = func(request *wire.Request, _ *wire.Response) bool {
+			if request.KeysOnly && !hasInterposed {
+				hasInterposed = true
+				other.MustPut(tenant, "during-scan")
+				other.MustSplit(tenant.ID, "c")
+			}
+			return true
+		}
+		deletedCount, isComplete := client.DeleteRange(tenant, "b", "z", func() { client.MustPut(tenant, "before-scan") })
+		require.True(c, isComplete)
+		var keys []string
+		for _, page := range other.Scan(tenant, "", "", Read{}) {
+			for _, item := range page.Items {
+				keys = append(keys, item.Key)
+			}
+		}
+		require.Equal(c, []string{"a", "before-scan", "during-scan", "z"}, keys, "the range deletion removed a later write")
+		require.Equal(c, 3, deletedCount)
+	})
+}
