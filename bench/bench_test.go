@@ -68,3 +68,15 @@ func TestCheckDatasetItemRejectsAnotherKeyOrValue(t *testing.T) {
 	require.Error(t, checkDatasetItem(7, 20, formatDatasetKey(8), makeDatasetValue(7, 20)))
 	require.Error(t, checkDatasetItem(7, 20, formatDatasetKey(7), makeDatasetValue(8, 20)))
 }
+
+func TestLatencyIsNormalAfterTheLastSlowWindow(t *testing.T) {
+	makeTimeline := func(p99s ...float64) (seconds timeline) {
+		for _, p99 := range p99s {
+			seconds = append(seconds, workload.SecondSummary{P99: p99})
+		}
+		return seconds
+	}
+	require.Equal(t, 0, makeTimeline(5, 90, 90, 5, 5, 5, 5, 90).countSecondsUntilNormal(10))
+	require.Equal(t, 11, makeTimeline(90, 90, 90, 5, 5, 5, 90, 90, 90, 5, 5, 5, 5).countSecondsUntilNormal(10))
+	require.Equal(t, 6, makeTimeline(5, 5, 5, 90, 90, 90).countSecondsUntilNormal(10))
+}

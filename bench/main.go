@@ -21,7 +21,7 @@ func main() {
 	root.CompletionOptions.DisableDefaultCmd = true
 	root.AddCommand(newKVCommand(), newParcelCommand(), newIdleCommand(), newFailoverCommand(),
 		newElectionsCommand(), newLatencyCommand(), newHotCommand(), newOverloadCommand(), newFloodCommand(), newNodeFailureCommand(),
-		newRollingRestartCommand(), newSlowNodeCommand(), newScaleCommand(), newScanCommand(), newCleanupCommand(), newLargeCommand(),
+		newZoneFailureCommand(), newRollingRestartCommand(), newSlowNodeCommand(), newScaleCommand(), newScanCommand(), newCleanupCommand(), newLargeCommand(),
 		newYCSBCommand(), newInterfacesCommand(), newPatternsCommand(), newShapesCommand(), newWatchCommand(), newLoadCommand())
 	err := root.ExecuteContext(ctx)
 	if ctx.Err() != nil {
