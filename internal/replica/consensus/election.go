@@ -42,10 +42,6 @@ type election struct {
 	awaitedSyncCount int
 	attemptCount     int
 	nextInquiryAt    time.Duration
-	// isUrgent is set once a request has found no leader, and isRejected once a voter has refused the last campaign.
-	isUrgent, isRejected bool
-	// awaitsPermit is set if only the CampaignLimiter kept the last tick from campaigning.
-	awaitsPermit bool
 	// deferredVote is a request that arrived while mayVote was false. That often changes a moment later.
 	deferredVote      *raftpb.Message
 	deferredVoteUntil time.Duration
@@ -157,7 +153,7 @@ func (e *election) isCampaignDue() bool {
 func (e *election) recordLeader(node keyspace.NodeID, term uint64) {
 	if m := e.member; term >= max(m.term, e.leaderTerm) && term > m.binding.releasedTerm {
 		e.leaderNode, e.leaderBoot, e.leaderTerm = node, m.getPeer(node).Boot, term
-		e.leaderContactAt, e.campaignAt, e.attemptCount, e.isUrgent = m.now(), 0, 0, false
+		e.leaderContactAt, e.campaignAt, e.attemptCount = m.now(), 0, 0
 	}
 }
 
@@ -174,7 +170,6 @@ func (e *election) isLeaderAlive() bool {
 
 func (e *election) tick() {
 	m, conditions := e.member, e.member.host.Conditions()
-	e.awaitsPermit = false
 	e.stepDeferredVote()
 	if e.isLeaderAlive() {
 		if m.now()-e.leaderContactAt >= idleInquiryInterval {
@@ -198,11 +193,6 @@ func (e *election) tick() {
 	case m.binding.isBound():
 		m.binding.sendInquiry()
 	case e.mayCampaign() && m.state.Shard.HasQuorum(m.IsAlive):
-		e.awaitsPermit = !m.host.CampaignLimiter().acquirePermit(m, e.isUrgent || m.state.Shard.ID() == keyspace.CatalogShard)
-		if e.awaitsPermit {
-			return
-		}
-		e.isRejected = false
 		_ = m.raft.Campaign() // Raft reports no error for a campaign that it declines.
 		// safeguard: fix-lost-release
 	case m.binding.ledTerm != 0 && m.binding.ledTerm >= e.leaderTerm:
@@ -218,9 +208,6 @@ func (e *election) tick() {
 	e.awaitedSyncCount = syncsPerExchange + int(m.host.RandomDuration(syncsPerExchange))
 	e.attemptCount++
 }
-
-// PrioritizeElection exempts the member from the CampaignLimiter until the shard has a leader, because a request waits for one.
-func (m *Member) PrioritizeElection() { m.election.isUrgent = true }
 
 // CheckLeader asks the leader whether it still leads, at a bounded rate. A client may have been sent here by it.
 func (m *Member) CheckLeader() {

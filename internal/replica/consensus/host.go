@@ -31,8 +31,6 @@ type Host interface {
 	Conditions() *Conditions
 	// RandomDuration returns a duration in [0, limit).
 	RandomDuration(limit time.Duration) time.Duration
-	// CampaignLimiter returns the limiter that the members of one cycle share.
-	CampaignLimiter() *CampaignLimiter
 	// SendMessage queues message for another node. It may be lost.
 	SendMessage(to keyspace.NodeID, shard keyspace.ShardID, message Message)
 	// IsNodeLost reports whether node is permanently lost, so that waiting for it could save nothing.

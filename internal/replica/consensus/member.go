@@ -37,7 +37,6 @@ type Member struct {
 	// leader is non-nil exactly while role is StateLeader.
 	leader   *Leader
 	election election
-	permit   campaignPermit
 	binding  binding
 	fetcher  fetcher
 	// recovery is nil once the member is confirmed.
@@ -139,7 +138,7 @@ func (m *Member) Tick() bool {
 	return m.isActive
 }
 
-// IsIdle reports whether the member needs no tick until it gets input, its CampaignLimiter resumes it, or its node's Conditions change in more than time and grants.
+// IsIdle reports whether the member needs no tick until it gets input, or its node's Conditions change in more than time and grants.
 func (m *Member) IsIdle() bool {
 	switch {
 	case m.recovery != nil:
@@ -147,7 +146,7 @@ func (m *Member) IsIdle() bool {
 	case m.leader != nil:
 		return m.leader.isIdle()
 	}
-	return m.election.deferredVote == nil && (m.election.awaitsPermit || (m.binding.isBound() && m.election.isLeaderAlive()))
+	return m.election.deferredVote == nil && m.binding.isBound() && m.election.isLeaderAlive()
 }
 
 // Step handles a message from a member on node from.
@@ -224,13 +223,11 @@ func (m *Member) admitRaftMessage(from keyspace.NodeID, message *raftpb.Message)
 		m.sendCommitted(keyspace.ReplicaID(message.GetFrom()), message.GetIndex())
 		return m.election.admitVoteRequest(from, message)
 	case raftpb.MsgVoteResp:
-		m.election.isRejected = m.election.isRejected || message.GetReject()
 		return message.GetReject()
 	case raftpb.MsgTimeoutNow:
 		m.election.postponeCampaign()
 		return m.election.mayCampaign()
 	case raftpb.MsgPreVoteResp:
-		m.election.isRejected = m.election.isRejected || message.GetReject()
 		return !m.binding.isBound()
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		if m.leader != nil {

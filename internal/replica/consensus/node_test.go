@@ -222,5 +222,3 @@ func (n *testNode) HasUnconfirmedReads() bool                  { return false }
 func (n *testNode) GetFlushedGeneration() uint64               { return 0 }
 func (n *testNode) ConfirmReads([]raft.ReadState)              {}
 func (n *testNode) RetryCalls()                                {}
-
-func (n *testNode) CampaignLimiter() *CampaignLimiter { return &CampaignLimiter{} }

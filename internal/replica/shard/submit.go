@@ -75,7 +75,6 @@ func (r *Replica) parkOrRedirect(call *Call) {
 		r.redirect(call)
 	case r.now() < call.parkedUntil:
 		r.parked = append(r.parked, call)
-		r.Member.PrioritizeElection()
 	case conditions.WaitsForLeases: // Its peers have had no time to answer.
 		r.redirect(call)
 	case len(status.Recovery.GetAwaitedNodes()) > 0:

@@ -43,8 +43,6 @@ func (w *worker) RandomDuration(limit time.Duration) time.Duration {
 	return task.RandomDuration(w.store.config.Runtime, limit)
 }
 
-func (w *worker) CampaignLimiter() *consensus.CampaignLimiter { return &w.campaigns }
-
 func (w *worker) SendMessage(to keyspace.NodeID, id keyspace.ShardID, message consensus.Message) {
 	w.markNeededAppend(to, id, message.Raft)
 	w.outbox.add(envelope{node: to, shard: id, message: message})

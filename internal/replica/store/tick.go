@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/base/hlc"
-	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/replica/consensus"
 	"github.com/driftproof/driftproof/internal/replica/lease"
 )
@@ -72,14 +71,6 @@ func (w *worker) startTicking(slot *slot) {
 	if !slot.isTicking {
 		slot.isTicking = true
 		w.ticking = append(w.ticking, slot)
-	}
-}
-
-// tickShard runs the timers of a replica that may be idle.
-func (w *worker) tickShard(id keyspace.ShardID) {
-	if slot := w.slots[id]; slot.replica != nil {
-		slot.replica.Tick()
-		w.activate(slot)
 	}
 }
 

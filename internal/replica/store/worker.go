@@ -63,7 +63,6 @@ type worker struct {
 	ticking          []*slot
 	tickedConditions consensus.Conditions
 	messages         messageBudget
-	campaigns        consensus.CampaignLimiter
 	// created holds the right halves of this cycle's splits.
 	created []*wire.ShardState
 	// afterCommit runs once this cycle's batch is in the engine.
@@ -145,7 +144,6 @@ func (w *worker) runCycle() {
 		w.trigger.Fire()
 	}
 	w.spareInbox = slices.Delete(inbox, 0, len(inbox))
-	w.campaigns.ResumeQueued(w.tickShard)
 	if w.isTickDue.Swap(false) {
 		w.tickReplicas()
 		w.prober.tick(&w.outbox, &w.conditions)
