@@ -65,6 +65,14 @@ var regressionSafeguards = []safeguard{
 		edits: []edit{replace("t.pause.recordTick(now.Monotonic, interval)", "true")},
 	},
 	{
+		name: "fix-timer-congestion", guard: inSimulation("TestRestartBehindSlowQueuesCostsOneElectionForEachShard"), expected: `too many elections`,
+		edits: []edit{replace("!w.tickPacer.deferTick(slot)", "true")},
+	},
+	{
+		name: "fix-urgent-tick", guard: inSimulation("TestRestartBehindSlowQueuesCostsOneElectionForEachShard"), expected: `the put waited`,
+		edits: []edit{replace("r.hasDeadlines() ||", "")},
+	},
+	{
 		name: "fix-slow-sync-election", guard: inSimulation("TestElectionsAllowForSlowSyncs"), expected: `slow syncs caused too many elections`,
 		edits: []edit{replace("max(m.host.Conditions().SyncLatency, m.getMajoritySyncLatency())", "time.Duration(0)")},
 	},

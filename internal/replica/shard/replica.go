@@ -3,6 +3,7 @@ package shard
 import (
 	"sync/atomic"
 
+	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/replica/consensus"
 	"github.com/driftproof/driftproof/internal/storage/mvcc"
 	"github.com/driftproof/driftproof/internal/storage/raftlog"
@@ -71,7 +72,17 @@ func (r *Replica) Tick() bool {
 // IsIdle reports whether the replica needs no tick until it gets input, its node's Conditions
 // change in more than time and grants, or a watermark is due.
 func (r *Replica) IsIdle() bool {
-	return r.state.Merge == nil && len(r.parked) == 0 && (r.leader == nil || !r.leader.hasCalls()) && r.Member.IsIdle()
+	return !r.hasDeadlines() && r.Member.IsIdle()
+}
+
+// IsUrgent reports whether a late tick could delay a request, a merge or the controller.
+func (r *Replica) IsUrgent() bool {
+	// safeguard: fix-urgent-tick
+	return r.hasDeadlines() || r.state.Shard.ID() == keyspace.CatalogShard
+}
+
+func (r *Replica) hasDeadlines() bool {
+	return r.state.Merge != nil || len(r.parked) > 0 || (r.leader != nil && r.leader.hasCalls())
 }
 
 // HasWork reports whether another cycle would make progress without further input.

@@ -31,8 +31,8 @@ type slot struct {
 	// early holds the first messages, from firstEarlyAt on, for a replica without state.
 	early        []envelope
 	firstEarlyAt time.Duration
-	// isActive, isWaiting and isTicking mirror membership in the worker's lists.
-	isActive, isWaiting, isTicking bool
+	// These mirror membership in the worker's lists.
+	isActive, isWaiting, isTicking, isTickDeferred bool
 }
 
 func (w *worker) getSlot(id keyspace.ShardID) *slot {

@@ -13,6 +13,8 @@ const maxFrameBytes = 2 << 20
 type outbox struct {
 	indexes map[keyspace.NodeID]int
 	peers   []peerMessages
+	// addedCount is the number of all messages so far.
+	addedCount uint64
 }
 
 type peerMessages struct {
@@ -30,13 +32,22 @@ func (o *outbox) add(outgoing envelope) {
 		o.indexes[outgoing.node], o.peers = index, append(o.peers, peerMessages{})
 	}
 	peer := &o.peers[index]
-	peer.envelopes = append(peer.envelopes, outgoing)
+	peer.envelopes, o.addedCount = append(peer.envelopes, outgoing), o.addedCount+1
 	peer.byteCount += estimateMessageBytes(outgoing.message)
 }
 
 func (o *outbox) hasMessages(to keyspace.NodeID) bool {
 	index, isKnown := o.indexes[to]
 	return isKnown && len(o.peers[index].envelopes) > 0
+}
+
+func (o *outbox) listRecipients() (nodes []keyspace.NodeID) {
+	for _, peer := range o.peers {
+		if len(peer.envelopes) > 0 {
+			nodes = append(nodes, peer.envelopes[0].node)
+		}
+	}
+	return nodes
 }
 
 func (o *outbox) flush(s *Store) {

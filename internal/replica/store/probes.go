@@ -44,7 +44,7 @@ type probedReads struct {
 
 // probedPeer times one probe at a time.
 type probedPeer struct {
-	sentNumber uint64
+	sentNumber, answeredNumber uint64
 	// timedNumber was sent at timedAt and is unanswered, or it is 0.
 	timedNumber        uint64
 	timedAt, roundTrip time.Duration
@@ -103,6 +103,21 @@ func (p *prober) sendProbes(out *outbox, now time.Duration) {
 	p.openCount = 0
 }
 
+// probeNodes sends a probe for no read, and returns its number. The probes of the open reads go first, which closes them.
+func (p *prober) probeNodes(out *outbox, nodes []keyspace.NodeID, now time.Duration) (number uint64) {
+	p.sendProbes(out, now)
+	p.lastNumber++
+	for _, node := range nodes {
+		p.sendProbe(out, node, now)
+	}
+	return p.lastNumber
+}
+
+// hasAnswered reports whether node has answered the probe with number, or a later one.
+func (p *prober) hasAnswered(node keyspace.NodeID, number uint64) bool {
+	return p.getPeer(node).answeredNumber >= number
+}
+
 func (p *prober) sendProbe(out *outbox, to keyspace.NodeID, now time.Duration) {
 	peer := p.getPeer(to)
 	if peer.sentNumber == p.lastNumber {
@@ -134,7 +149,8 @@ func answerProbe(out *outbox, received envelope, conditions *consensus.Condition
 }
 
 func (p *prober) receiveAnswer(from keyspace.NodeID, answer *wire.ProbeAnswer, now time.Duration) {
-	if peer := p.getPeer(from); peer.timedNumber != 0 && answer.Number >= peer.timedNumber {
+	peer := p.getPeer(from)
+	if peer.answeredNumber = answer.Number; peer.timedNumber != 0 && answer.Number >= peer.timedNumber {
 		peer.timedNumber, peer.roundTrip = 0, now-peer.timedAt
 	}
 	isSupporter := func(supporter consensus.Supporter) bool {

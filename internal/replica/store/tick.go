@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/base/clusterversion"
 	"github.com/driftproof/driftproof/internal/base/hlc"
 	"github.com/driftproof/driftproof/internal/replica/consensus"
 	"github.com/driftproof/driftproof/internal/replica/lease"
@@ -91,10 +92,29 @@ func (w *worker) tickReplicas() {
 		}
 	}
 	w.ticking = slices.DeleteFunc(w.ticking, func(slot *slot) bool {
-		if slot.replica != nil && slot.replica.Tick() {
-			w.activate(slot)
-		}
-		slot.isTicking = slot.replica != nil && (slot.isActive || !slot.replica.IsIdle())
+		// safeguard: fix-timer-congestion
+		slot.isTicking = slot.replica != nil && (slot.replica.IsUrgent() || !w.tickPacer.deferTick(slot)) && w.tickReplica(slot)
 		return !slot.isTicking
 	})
+}
+
+func (w *worker) tickDeferredReplicas() {
+	for slot := w.tickPacer.takeDeferred(); slot != nil; slot = w.tickPacer.takeDeferred() {
+		if slot.replica != nil && w.tickReplica(slot) {
+			w.startTicking(slot)
+		}
+	}
+}
+
+// tickReplica reports whether the replica in slot needs the next tick too.
+func (w *worker) tickReplica(slot *slot) bool {
+	messageCount, isPaced := w.outbox.addedCount, !slot.replica.IsUrgent()
+	if slot.replica.Tick() {
+		w.activate(slot)
+	}
+	// A node of an earlier cluster version answers no probe.
+	if isPaced && (w.outbox.addedCount > messageCount || (slot.isActive && slot.replica.HasWork())) && w.store.config.VersionGate.IsActive(clusterversion.Extended) {
+		w.tickPacer.senderCount++
+	}
+	return slot.isActive || !slot.replica.IsIdle()
 }

@@ -62,6 +62,7 @@ type worker struct {
 	// ticking slots are not idle. All slots were last ticked under tickedConditions.
 	ticking          []*slot
 	tickedConditions consensus.Conditions
+	tickPacer        tickPacer
 	messages         messageBudget
 	// created holds the right halves of this cycle's splits.
 	created []*wire.ShardState
@@ -144,12 +145,15 @@ func (w *worker) runCycle() {
 		w.trigger.Fire()
 	}
 	w.spareInbox = slices.Delete(inbox, 0, len(inbox))
+	w.tickPacer.beginCycle(&w.prober, &w.conditions)
 	if w.isTickDue.Swap(false) {
 		w.tickReplicas()
 		w.prober.tick(&w.outbox, &w.conditions)
 	}
+	w.tickDeferredReplicas()
 	w.activateSynced()
 	w.advanceReplicas()
+	w.tickPacer.probeBatch(&w.prober, &w.outbox, w.conditions.Now.Monotonic)
 	// Peers and the disk start their work before this node applies.
 	w.sendFrames()
 	var writeDelay time.Duration
@@ -164,7 +168,7 @@ func (w *worker) runCycle() {
 	w.sendFrames()
 	w.publishDemand()
 	w.cache.Trim()
-	isIdle := len(w.ticking) == 0 && len(w.prober.pending) == 0
+	isIdle := len(w.ticking) == 0 && len(w.tickPacer.queue) == 0 && len(w.prober.pending) == 0
 	if w.isIdle.Store(isIdle); !isIdle {
 		w.store.ticker.start()
 	}

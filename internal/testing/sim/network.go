@@ -30,12 +30,14 @@ type Link struct {
 	DropsCalls bool
 	// Delay is added to everything that is sent, and BulkDelay to everything but heartbeats.
 	Delay, BulkDelay time.Duration
+	// BulkByteTime is the time that each byte of Raft's frames takes, so that they queue as on a node without spare CPU time.
+	BulkByteTime time.Duration
 
 	// lastArrival and lastUrgentArrival keep each of the two streams in order.
 	lastArrival, lastUrgentArrival time.Duration
 }
 
-func (l *Link) heal() { l.IsCut, l.DropsCalls, l.Delay, l.BulkDelay = false, false, 0, 0 }
+func (l *Link) heal() { l.IsCut, l.DropsCalls, l.Delay, l.BulkDelay, l.BulkByteTime = false, false, 0, 0, 0 }
 
 // GetLink returns the link from one node to another.
 func (c *Cluster) GetLink(from, to *Node) *Link { return &c.links[from.index*len(c.Nodes)+to.index] }
@@ -111,6 +113,9 @@ func (n *peerNetwork) sendFrame(to keyspace.NodeID, frame []byte, isUrgent bool)
 	arrival, lastArrival := c.now+link.Delay+c.drawNetworkLatency(), &link.lastUrgentArrival
 	if !isUrgent {
 		arrival, lastArrival = arrival+link.BulkDelay, &link.lastArrival
+		if link.BulkByteTime > 0 {
+			arrival = max(arrival, link.lastArrival) + time.Duration(len(frame))*link.BulkByteTime
+		}
 	}
 	if c.drawBool(c.config.DuplicationRate) {
 		deliver(arrival+c.drawDuration(0, maxReorderDelay), bytes.Clone(frame))
