@@ -37,7 +37,7 @@ type Link struct {
 	lastArrival, lastUrgentArrival time.Duration
 }
 
-func (l *Link) heal() { l.IsCut, l.DropsCalls, l.Delay, l.BulkDelay, l.BulkByteTime = false, false, 0, 0, 0 }
+func (l *Link) heal() { *l = Link{lastArrival: l.lastArrival, lastUrgentArrival: l.lastUrgentArrival} }
 
 // GetLink returns the link from one node to another.
 func (c *Cluster) GetLink(from, to *Node) *Link { return &c.links[from.index*len(c.Nodes)+to.index] }
