@@ -65,8 +65,11 @@ func (c *Client) PublishReservedTenant(ctx context.Context, id TenantID, name st
 	return TenantInfo(published), hasLimit, wrapError(ctx, err)
 }
 
+// BulkWrite is an argument of [Tenant.WriteBulk], and may change.
+type BulkWrite = kvclient.Write
+
 // WriteBulk serves the import and restore commands. Its argument and result are internal and may change.
-func (t *Tenant) WriteBulk(ctx context.Context, writes []kvclient.Write) kvclient.BulkResult {
+func (t *Tenant) WriteBulk(ctx context.Context, writes []BulkWrite) kvclient.BulkResult {
 	result := t.handle.WriteBulk(ctx, writes)
 	result.Err = wrapError(ctx, result.Err)
 	return result

@@ -10,9 +10,6 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// MaxBulkRequestBytes of keys and values keep a request below the size from which it needs a reservation of memory.
-const MaxBulkRequestBytes = 96 << 10
-
 // BulkResult is the outcome of WriteBulk.
 type BulkResult struct {
 	// Unconfirmed holds the indexes of the writes that failed or were not sent, in ascending order.
@@ -75,7 +72,7 @@ func (w *bulkWrite) divideWrites(ctx context.Context, indexes []int) (parts [][]
 			count, byteCount := 0, 0
 			for _, index := range indexes[:min(len(indexes), wire.MaxBulkWriteLength)] {
 				write := &w.writes[index]
-				if byteCount += len(write.Key) + len(write.Value); count > 0 && (byteCount > MaxBulkRequestBytes || !span.Contains(tenant, write.Key)) {
+				if byteCount += len(write.Key) + len(write.Value); count > 0 && (byteCount > wire.BulkWriteTargetBytes || !span.Contains(tenant, write.Key)) {
 					break
 				}
 				count++

@@ -2,8 +2,12 @@ package wire
 
 import "bytes"
 
-// MaxBulkWriteLength is the most steps in a bulk write. Its bytes have the limit of an atomic batch.
-const MaxBulkWriteLength = 256
+const (
+	// MaxBulkWriteLength is the most steps in a bulk write. Its bytes have the limit of an atomic batch.
+	MaxBulkWriteLength = 256
+	// BulkWriteTargetBytes of keys and values keep a request below the size from which it needs a reservation of memory.
+	BulkWriteTargetBytes = 96 << 10
+)
 
 // ValidateBulkWrite checks the key and the steps of an OPERATION_BULK_WRITE.
 func ValidateBulkWrite(request *Request) error {

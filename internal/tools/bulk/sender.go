@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 
 	"github.com/driftproof/driftproof/client"
-	"github.com/driftproof/driftproof/internal/kvclient"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -81,7 +80,7 @@ type sender struct {
 func (s *sender) countBatch(writes []Write) int {
 	writes, byteCount := writes[:min(len(writes), int(max(s.admittedCount.Load(), 1)), wire.MaxBulkWriteLength)], 0
 	for index := range writes {
-		if byteCount += writes[index].measure(); byteCount > kvclient.MaxBulkRequestBytes {
+		if byteCount += writes[index].measure(); byteCount > wire.BulkWriteTargetBytes {
 			return max(index, 1)
 		}
 	}
@@ -122,9 +121,9 @@ func (s *sender) sendBatch(ctx context.Context, tenant *client.Tenant, batch []W
 
 // attemptBatch sends the start of writes, and returns those that remain, in order.
 func (s *sender) attemptBatch(ctx context.Context, tenant *client.Tenant, writes []Write) (remaining []Write, failedLine int64, err error) {
-	requests := make([]kvclient.Write, s.countBatch(writes))
+	requests := make([]client.BulkWrite, s.countBatch(writes))
 	for index, write := range writes[:len(requests)] {
-		requests[index] = kvclient.Write{
+		requests[index] = client.BulkWrite{
 			Key: write.Key, Value: write.Value, IsDelete: write.IsDelete, IgnoresGroupLimit: s.options.IgnoresGroupLimit, IdempotencyKey: s.options.IdempotencyKey,
 		}
 	}
