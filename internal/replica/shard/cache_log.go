@@ -81,7 +81,9 @@ func (l *cacheLog) findEntry(keyHash uint64) (entry *cacheEntry, key, value []by
 	return entry, key, value
 }
 
-func (l *cacheLog) computeMeanBytes() int32 { return int32(l.liveBytes / int64(max(len(l.positions), 1))) }
+func (l *cacheLog) computeMeanBytes() int32 {
+	return int32(l.liveBytes / int64(max(len(l.positions), 1)))
+}
 
 // recordUse takes a result of findEntry.
 func (l *cacheLog) recordUse(entry *cacheEntry) {

@@ -12,15 +12,15 @@ import (
 // database is the access to Pebble that all parts of the engine share. It turns each error into the engine's failure.
 type database struct {
 	failureState
-	pendingWork
 
 	db            *pebble.DB
 	options       Options
 	pebbleOptions *pebble.Options
 	directory     string
 
-	flusher flusher
-	imports baseRegistry
+	flusher     flusher
+	pendingWork pendingWork
+	imports     baseRegistry
 	// removalMutex is shared by all that removes versions, and exclusive while the cleaner checks and replaces pointers.
 	removalMutex sync.RWMutex
 }

@@ -52,37 +52,12 @@ type pendingWork struct {
 	urgentFlushCount atomic.Int32
 }
 
-// FlushUrgently is Flush for a caller that blocks requests meanwhile, so the flush yields to them as little as possible.
-func (p *pendingWork) FlushUrgently() error {
-	p.urgentFlushCount.Add(1)
-	defer p.urgentFlushCount.Add(-1)
-	return p.database.Flush()
-}
-
 func (p *pendingWork) getFlushUrgency() float64 {
 	if p.urgentFlushCount.Load() > 0 {
 		return 1
 	}
 	return computeUrgency(p.countUnflushedMemtables(), minUrgentMemtables, maxUrgentMemtables)
 }
-
-// SamplePendingWork updates the urgency of compactions, and the use of filters. It is called about once a second.
-func (p *pendingWork) SamplePendingWork() {
-	metrics := p.database.db.Metrics()
-	p.sublevelCount.Store(metrics.Levels[0].Sublevels)
-	p.exceedsFilterCache.Store(metrics.Table.Local.LiveSize/maxFilteredTableFactor > uint64(p.database.options.MemoryBytes))
-}
-
-// IsNearWriteStall reports whether level 0 had half of the depth at which Pebble stops all commits, at the last SamplePendingWork.
-func (p *pendingWork) IsNearWriteStall() bool {
-	return int(p.sublevelCount.Load()) >= p.database.pebbleOptions.L0StopWritesThreshold/2
-}
-
-// SetSaturated reports whether the node has a standing queue of requests.
-func (p *pendingWork) SetSaturated(isSaturated bool) { p.isSaturated.Store(isSaturated) }
-
-// EndSweepPass reports that every shard has been swept up to a recent watermark.
-func (p *pendingWork) EndSweepPass() { p.unsweptWriteCount.Store(0) }
 
 func computeUrgency(value, low, high float64) float64 { return min(max((value-low)/(high-low), 0), 1) }
 

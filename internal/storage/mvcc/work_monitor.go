@@ -1,0 +1,31 @@
+package mvcc
+
+// workMonitor exchanges with the node what decides the pace of background work.
+type workMonitor struct{ database *database }
+
+// FlushUrgently is Flush for a caller that blocks requests meanwhile, so the flush yields to them as little as possible.
+func (m workMonitor) FlushUrgently() error {
+	m.database.pendingWork.urgentFlushCount.Add(1)
+	defer m.database.pendingWork.urgentFlushCount.Add(-1)
+	return m.database.Flush()
+}
+
+// SamplePendingWork updates the urgency of compactions, and the use of filters. It is called about once a second.
+func (m workMonitor) SamplePendingWork() {
+	metrics := m.database.db.Metrics()
+	m.database.pendingWork.sublevelCount.Store(metrics.Levels[0].Sublevels)
+	m.database.pendingWork.exceedsFilterCache.Store(metrics.Table.Local.LiveSize/maxFilteredTableFactor > uint64(m.database.options.MemoryBytes))
+}
+
+// IsNearWriteStall reports whether level 0 had half of the depth at which Pebble stops all commits, at the last SamplePendingWork.
+func (m workMonitor) IsNearWriteStall() bool {
+	return int(m.database.pendingWork.sublevelCount.Load()) >= m.database.pebbleOptions.L0StopWritesThreshold/2
+}
+
+// SetSaturated reports whether the node has a standing queue of requests.
+func (m workMonitor) SetSaturated(isSaturated bool) {
+	m.database.pendingWork.isSaturated.Store(isSaturated)
+}
+
+// EndSweepPass reports that every shard has been swept up to a recent watermark.
+func (m workMonitor) EndSweepPass() { m.database.pendingWork.unsweptWriteCount.Store(0) }
