@@ -48,6 +48,29 @@ func newRotatingPool(credentials clientauth.Credentials, openPool func(clientaut
 func (p *rotatingPool) Call(ctx context.Context, address string, request *wire.Request) (*wire.Response, error) {
 	used := p.current.Load()
 	response, err := used.Call(ctx, address, request)
+	return p.checkRotation(ctx, used, request, response, err)
+}
+
+// CallAll implements router.MultiCaller.
+func (p *rotatingPool) CallAll(ctx context.Context, gets []router.AddressedRequest, finish router.FinishFunction) {
+	used := p.current.Load()
+	var refusals sync.WaitGroup
+	defer refusals.Wait()
+	finishCall := func(index int, response *wire.Response, err error) {
+		response, err = p.checkRotation(ctx, used, gets[index].Request, response, err)
+		finish(index, response, err)
+	}
+	used.CallAll(ctx, gets, func(index int, response *wire.Response, err error) {
+		if response.GetCode() == wire.Code_CODE_UNAUTHENTICATED { // It may wait for the token file.
+			refusals.Go(func() { finishCall(index, response, err) })
+		} else {
+			finishCall(index, response, err)
+		}
+	})
+}
+
+// checkRotation takes the results of a call on used, and replaces those that a new token has outdated.
+func (p *rotatingPool) checkRotation(ctx context.Context, used *authenticatedPool, request *wire.Request, response *wire.Response, err error) (*wire.Response, error) {
 	isRefused := response.GetCode() == wire.Code_CODE_UNAUTHENTICATED
 	if isRefused {
 		if err := p.awaitValidTokenFile(ctx); err != nil {

@@ -61,9 +61,13 @@ func (db *DB) sendRequest(ctx context.Context, request *wire.Request) *wire.Resp
 // routeRequest routes a request from requestPool, and returns it to the pool.
 func (db *DB) routeRequest(ctx context.Context, request *wire.Request) *wire.Response {
 	response := db.router.Do(ctx, request)
+	recycleRequest(request)
+	return response
+}
+
+func recycleRequest(request *wire.Request) {
 	*request = wire.Request{}
 	requestPool.Put(request)
-	return response
 }
 
 // Session orders operations: each write and current read gets a timestamp above

@@ -145,7 +145,7 @@ func (m *multiGet) visitShards(ctx context.Context, view readView, checksKeys bo
 	groups := m.groupByShard(ctx, view.tenant)
 	responses, errs := make([][]*wire.Response, len(groups)), make([]error, len(groups))
 	// The checks count toward the rate limit, which the reads before them may have used up.
-	m.db.repeatShedReads(ctx, listIndexes(len(groups)), checksKeys, func(position int) *wire.Response {
+	visitGroup := func(position int) *wire.Response {
 		request := &wire.Request{
 			Operation: wire.Operation_OPERATION_READ_TIMESTAMP, After: uint64(max(view.after, view.at)),
 			AllowLease: view.allowLease, RequireQuorum: !view.allowLease,
@@ -164,6 +164,9 @@ func (m *multiGet) visitShards(ctx context.Context, view readView, checksKeys bo
 			return wire.ErrorResponse(errs[position])
 		}
 		return nil
+	}
+	m.db.repeatShedReads(ctx, listIndexes(len(groups)), checksKeys, func(positions []int, refusals []*wire.Response) {
+		m.db.runParallel(ctx, len(positions), func(offset int) { refusals[offset] = visitGroup(positions[offset]) })
 	})
 	round, unchangedThrough := shardRound{isChecked: true}, make([]hlc.Timestamp, len(m.keys))
 	for position, group := range groups {
@@ -221,17 +224,7 @@ func (m *multiGet) readKeys(ctx context.Context, view readView, indexes []int) *
 	for _, index := range indexes {
 		valueBytes.Add(-int64(len(results[index].Value)))
 	}
-	// readKey returns the response if a node has shed the request.
-	readKey := func(index, maxValueBytes int) *wire.Response {
-		if refusal.Load() != nil {
-			return nil
-		}
-		request := view.newRequest(wire.Operation_OPERATION_GET, keys[index])
-		request.MaxValueBytes = uint32(maxValueBytes)
-		response := db.routeRequest(ctx, request)
-		if response.Code == wire.Code_CODE_OVERLOADED {
-			return response
-		}
+	recordResponse := func(index int, response *wire.Response) {
 		// The value replaces that of an earlier attempt, which has its reservation.
 		if err := reserveBytes(ctx, len(response.Value)-m.reservedBytes[index]); err != nil {
 			response = wire.ErrorResponse(err)
@@ -244,15 +237,26 @@ func (m *multiGet) readKeys(ctx context.Context, view readView, indexes []int) *
 		}
 		if !isReadComplete(response) {
 			refusal.CompareAndSwap(nil, response)
-			return nil
+			return
 		}
 		results[index], m.unchangedThrough[index] = decodeResult(response), view.at
-		return nil
 	}
-	shed := db.repeatShedReads(ctx, indexes, false, func(index int) *wire.Response { return readKey(index, MaxBatchBytes/len(keys)) })
+	maxValueBytes := MaxBatchBytes / len(keys)
+	readRound := func(indexes []int, shedResponses []*wire.Response) {
+		for start := 0; start < len(indexes) && refusal.Load() == nil; {
+			start += m.sendGets(ctx, view, indexes[start:], maxValueBytes, func(offset int, response *wire.Response) {
+				if response.Code == wire.Code_CODE_OVERLOADED {
+					shedResponses[start+offset] = response
+				} else {
+					recordResponse(indexes[start+offset], response)
+				}
+			})
+		}
+	}
+	shed := db.repeatShedReads(ctx, indexes, false, readRound)
 	if shed == nil {
-		indexes = slices.DeleteFunc(indexes, func(index int) bool { return omittedBytes[index] == 0 })
-		shed = db.repeatShedReads(ctx, indexes, true, func(index int) *wire.Response { return readKey(index, 0) })
+		indexes, maxValueBytes = slices.DeleteFunc(indexes, func(index int) bool { return omittedBytes[index] == 0 }), 0
+		shed = db.repeatShedReads(ctx, indexes, true, readRound)
 	}
 	response := cmp.Or(refusal.Load(), shed, &wire.Response{Timestamp: uint64(view.at)})
 	if isFenced(response) {
@@ -261,12 +265,32 @@ func (m *multiGet) readKeys(ctx context.Context, view readView, indexes []int) *
 	return response
 }
 
-// repeatShedReads calls read for each of indexes, and again for those that return a refusal. It returns one of these if no read has passed
+// sendGets reads as many of the first indexes as the call may have in progress, and returns their count, which is at least 1.
+func (m *multiGet) sendGets(ctx context.Context, view readView, indexes []int, maxValueBytes int, finish func(offset int, response *wire.Response)) (count int) {
+	count = min(len(indexes), batchConcurrency)
+	if reservation := GetReservation(ctx); reservation != nil && count > minBatchConcurrency {
+		grantedCount, release := reservation.AcquireWorkers(count - minBatchConcurrency)
+		defer release()
+		count = minBatchConcurrency + grantedCount
+	}
+	requests := make([]*wire.Request, count)
+	for offset := range requests {
+		requests[offset] = view.newRequest(wire.Operation_OPERATION_GET, m.keys[indexes[offset]])
+		requests[offset].MaxValueBytes = uint32(maxValueBytes)
+	}
+	m.db.router.GetAll(ctx, requests, finish)
+	for _, request := range requests {
+		recycleRequest(request)
+	}
+	return count
+}
+
+// repeatShedReads calls read with indexes, and again with those for which it stores a refusal. It returns one of these if no read has passed
 // at all, or for maxShedDuration. A caller could only start again from the first key, and so never complete more keys than its rate limit admits at once.
-func (db *DB) repeatShedReads(ctx context.Context, indexes []int, hasProgressed bool, read func(index int) *wire.Response) *wire.Response {
+func (db *DB) repeatShedReads(ctx context.Context, indexes []int, hasProgressed bool, read func(indexes []int, refusals []*wire.Response)) *wire.Response {
 	for progressedAt := db.runtime.Now(); ; {
 		refusals := make([]*wire.Response, len(indexes))
-		db.runParallel(ctx, len(indexes), func(position int) { refusals[position] = read(indexes[position]) })
+		read(indexes, refusals)
 		var shedIndexes []int
 		for position, refusal := range refusals {
 			if refusal != nil {

@@ -10,11 +10,12 @@ import (
 // applied a step beyond the response's item_count, unless the request has its own ID. So the caller may send those anew.
 func (r *Router) DoBulkWrite(ctx context.Context, request *wire.Request) *wire.Response {
 	request.ChecksFenceFirst = true
-	delivery := r.startDelivery(ctx, request, classDeduplicated)
+	delivery := r.startLeaderDelivery(ctx, request, classDeduplicated)
 	defer delivery.close()
 	var itemCount, unmatchedCount uint64
 	for {
-		response := r.deliver(ctx, &delivery)
+		response := delivery.run(ctx)
+		delivery.restartSearch()
 		if response.Code != wire.Code_CODE_OK {
 			return response
 		}

@@ -135,23 +135,39 @@ func (d *delivery) canAttempt(ctx context.Context) bool {
 
 // attempt sends the request to node once. The response is nil after a transport error that permits a retry.
 func (d *delivery) attempt(ctx context.Context, node keyspace.NodeID) (response *wire.Response, isFinal bool) {
-	address, isKnown := d.router.cache.findAddress(node)
+	address, isKnown := d.findAddress(node)
 	if !isKnown {
-		d.callError = fmt.Errorf("the address of node %d is unknown", node)
-		d.router.refresher.start(nodeLookup, minRefreshInterval)
 		return nil, false
 	}
 	return d.attemptAt(ctx, address)
 }
 
+func (d *delivery) findAddress(node keyspace.NodeID) (address string, isKnown bool) {
+	if address, isKnown = d.router.cache.findAddress(node); !isKnown {
+		d.callError = fmt.Errorf("the address of node %d is unknown", node)
+		d.router.refresher.start(nodeLookup, minRefreshInterval)
+	}
+	return address, isKnown
+}
+
 func (d *delivery) attemptAt(ctx context.Context, address string) (response *wire.Response, isFinal bool) {
+	d.prepareCall(address)
+	response, err := d.router.caller.Call(ctx, address, d.request)
+	return d.evaluateCall(address, response, err)
+}
+
+func (d *delivery) prepareCall(address string) {
 	if d.receipt != nil {
 		d.receipt.address = address
 	}
 	request := d.request
 	request.TimeoutMs = uint32(min(d.deadline.Sub(d.now), wire.MaxAttemptTimeout).Milliseconds()) + 1
 	request.IsFirstAttempt = d.ownsRequestID && !d.isUnresolved
-	response, err := d.router.caller.Call(ctx, address, request)
+}
+
+// evaluateCall takes the results of the Caller, and returns those of attempt.
+func (d *delivery) evaluateCall(address string, response *wire.Response, err error) (_ *wire.Response, isFinal bool) {
+	request := d.request
 	if err != nil {
 		d.callError = err
 		if errors.Is(err, ErrClosed) {

@@ -80,53 +80,9 @@ func (r *Router) Do(ctx context.Context, request *wire.Request) *wire.Response {
 }
 
 func (r *Router) deliverToLeader(ctx context.Context, request *wire.Request, class retryClass) *wire.Response {
-	delivery := r.startDelivery(ctx, request, class)
+	delivery := r.startLeaderDelivery(ctx, request, class)
 	defer delivery.close()
-	return r.deliver(ctx, &delivery)
-}
-
-func (r *Router) deliver(ctx context.Context, delivery *delivery) *wire.Response {
-	request := delivery.request
-	search := leaderSearch{router: r, allowsFollower: request.AllowFollower, isStable: request.WithChecksums}
-	defer search.close()
-	for delivery.canAttempt(ctx) && !delivery.isObsolete(ctx) {
-		route := r.cache.findRoute(keyspace.TenantID(request.TenantId), request.Key)
-		if route == nil {
-			delivery.awaitDirectory(ctx)
-			continue
-		}
-		request.ShardId = route.Shard.ShardId
-		if refusal := r.backpressure.check(request, delivery.now); refusal != nil {
-			if delivery.evaluateResponse(refusal) {
-				return delivery.conclude(refusal)
-			}
-			delivery.backOff(ctx)
-			continue
-		}
-		node := search.selectNode(route)
-		if node == 0 {
-			search.awaitNextRound(ctx, delivery, route)
-			continue
-		}
-		request.RelayToNodeId = uint64(search.getRelayTarget(route, node))
-		response, isFinal := delivery.attempt(ctx, node)
-		isRelayed := request.RelayToNodeId != 0
-		request.RelayToNodeId = 0
-		if isFinal {
-			r.backpressure.recordResponse(request, response, delivery.now, r.runtime.Now)
-			if isRelayed { // The response does not show whether the unreachable node still leads.
-				r.refresher.start(makeShardLookup(request, route), minRefreshInterval)
-			} else if uint64(node) != route.LeaderNodeId && isLeaderResponse(request, response) {
-				r.cache.setLeader(route.Shard, node)
-			}
-			return delivery.conclude(response)
-		}
-		if response.GetCode() == wire.Code_CODE_REDIRECT {
-			r.cache.trustSoleVoter(node, response.Route)
-		}
-		search.observeRefusal(node, response)
-	}
-	return delivery.conclude(delivery.describeFailure(ctx))
+	return delivery.run(ctx)
 }
 
 // isLeaderResponse reports whether only the shard's leader can have sent response.

@@ -308,9 +308,27 @@ func (n *Node) monitorDisk(ctx context.Context) error {
 // memberCaller sends nothing before the node has a cluster, so the router cannot learn another one first.
 type memberCaller struct{ node *Node }
 
-func (c memberCaller) Call(ctx context.Context, address string, request *wire.Request) (*wire.Response, error) {
+// CallAll implements router.MultiCaller.
+func (c memberCaller) CallAll(ctx context.Context, gets []router.AddressedRequest, finish router.FinishFunction) {
+	if err := c.checkMembership(); err != nil {
+		for index := range gets {
+			finish(index, nil, err)
+		}
+		return
+	}
+	router.CallAll(ctx, c.node.config.Runtime, c.node.config.Caller, gets, finish)
+}
+
+func (c memberCaller) checkMembership() error {
 	if c.node.ClusterID() == "" {
-		return nil, fmt.Errorf("%w: %w", router.ErrNotSent, c.node.describeUnavailable())
+		return fmt.Errorf("%w: %w", router.ErrNotSent, c.node.describeUnavailable())
+	}
+	return nil
+}
+
+func (c memberCaller) Call(ctx context.Context, address string, request *wire.Request) (*wire.Response, error) {
+	if err := c.checkMembership(); err != nil {
+		return nil, err
 	}
 	response, err := c.node.config.Caller.Call(ctx, address, request)
 	c.node.recordControllerContact(address, request, response)

@@ -79,7 +79,7 @@ func startCall(ctx context.Context, pool *Pool, address string, request *wire.Re
 	results := make(chan callResult, 1)
 	go func() {
 		response, err := pool.Call(ctx, address, request)
-		results <- callResult{response, err}
+		results <- callResult{response: response, err: err}
 	}()
 	return results
 }

@@ -21,6 +21,8 @@ var errQueueFull = fmt.Errorf("%w: the send queue stayed full until the timeout"
 // call is one outstanding request. Whoever removes it from connection.calls sends its one result.
 type call struct {
 	result chan callResult
+	// index tells apart the calls that share result.
+	index int
 	// expiryTick is the watchdog tick at which the call fails, unless postponeExpiry keeps it.
 	expiryTick uint64
 	ctx        context.Context
@@ -31,7 +33,13 @@ type call struct {
 	overdueAtID uint64
 }
 
+func (c *call) finish(result callResult) {
+	result.index = c.index
+	c.result <- result
+}
+
 type callResult struct {
+	index    int
 	response *wire.Response
 	err      error
 }
@@ -242,7 +250,7 @@ func (c *connection) deliverResult(id uint64, result callResult) {
 // finishCall does nothing if the call has already finished. It requires c.mutex.
 func (c *connection) finishCall(id uint64, result callResult) {
 	if pending := c.removeCall(id); pending != nil {
-		pending.result <- result
+		pending.finish(result)
 	}
 }
 
@@ -274,7 +282,7 @@ func (c *connection) deliverResponses(responses []*wire.Response, buffer []*call
 	c.mutex.Unlock()
 	for index, pending := range buffer {
 		if pending != nil {
-			pending.result <- callResult{response: responses[index]}
+			pending.finish(callResult{response: responses[index]})
 		}
 	}
 	return buffer

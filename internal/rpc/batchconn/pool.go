@@ -45,7 +45,7 @@ func WithSeparateConnection(ctx context.Context) context.Context {
 	return context.WithValue(ctx, separateConnectionKey{}, true)
 }
 
-// Pool is a router.Caller with one connection for each connectionKey. It is safe for concurrent use.
+// Pool is a router.MultiCaller with one connection for each connectionKey. It is safe for concurrent use.
 type Pool struct {
 	config Config
 	local  *localCaller
@@ -59,6 +59,8 @@ type Pool struct {
 	mutex       sync.Mutex
 }
 
+var _ router.MultiCaller = (*Pool)(nil)
+
 // NewPool returns a pool that connects on first use.
 func NewPool(config Config) *Pool {
 	pool := &Pool{config: config, local: newLocalCaller(config.Local)}
@@ -69,7 +71,7 @@ func NewPool(config Config) *Pool {
 
 // Call implements router.Caller. It overwrites request.Id.
 func (p *Pool) Call(ctx context.Context, address string, request *wire.Request) (*wire.Response, error) {
-	if p.config.Local != nil && address == p.config.LocalAddress && p.ctx.Err() == nil {
+	if p.isLocal(address) {
 		if len(request.Value) > maxBatchBytes {
 			router.GetLargeBatch(ctx).Decide(true)
 		}
@@ -80,15 +82,11 @@ func (p *Pool) Call(ctx context.Context, address string, request *wire.Request) 
 		return wire.Refusef(wire.Code_CODE_TOO_LARGE,
 			"the request has %d bytes and %d steps; the limits are %d and %d", size, len(request.Steps), maxSentBytes, maxSentSteps), nil
 	}
-	key := connectionKey{address: address, isLarge: size > maxBatchBytes/2, isSeparate: p.needsSeparateConnection(ctx, request)}
-	target := (*p.connections.Load())[key]
-	if target == nil {
-		if target = p.addConnection(key); target == nil {
-			return nil, fmt.Errorf("%w: %w", router.ErrNotSent, router.ErrClosed)
-		}
+	target, err := p.getConnection(ctx, address, request, size > maxBatchBytes/2)
+	if err != nil {
+		return nil, err
 	}
 	var response *wire.Response
-	var err error
 	if size > maxBatchBytes {
 		response, err = target.callWithReservation(ctx, request, size)
 	} else {
@@ -98,6 +96,21 @@ func (p *Pool) Call(ctx context.Context, address string, request *wire.Request) 
 		return convertCallError(err)
 	}
 	return response, nil
+}
+
+func (p *Pool) isLocal(address string) bool {
+	return p.config.Local != nil && address == p.config.LocalAddress && p.ctx.Err() == nil
+}
+
+func (p *Pool) getConnection(ctx context.Context, address string, request *wire.Request, isLarge bool) (*connection, error) {
+	key := connectionKey{address: address, isLarge: isLarge, isSeparate: p.needsSeparateConnection(ctx, request)}
+	target := (*p.connections.Load())[key]
+	if target == nil {
+		if target = p.addConnection(key); target == nil {
+			return nil, fmt.Errorf("%w: %w", router.ErrNotSent, router.ErrClosed)
+		}
+	}
+	return target, nil
 }
 
 // needsSeparateConnection is true under WithSeparateConnection, and for a node's own calls, which must not wait behind the tenants' data

@@ -6,6 +6,7 @@ package auth
 import (
 	"context"
 
+	"github.com/driftproof/driftproof/internal/base/task"
 	"github.com/driftproof/driftproof/internal/kvclient/router"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -37,4 +38,15 @@ func (c GuardedCaller) Call(ctx context.Context, address string, request *wire.R
 		response = principal.reauthorizeRead(response)
 	}
 	return response, err
+}
+
+// CallAll implements router.MultiCaller. Gets change nothing, so it checks only their results.
+func (c GuardedCaller) CallAll(ctx context.Context, gets []router.AddressedRequest, finish router.FinishFunction) {
+	principal := GetPrincipal(ctx)
+	router.CallAll(ctx, task.System{}, c.Caller, gets, func(index int, response *wire.Response, err error) {
+		if principal != nil && err == nil {
+			response = principal.reauthorizeRead(response)
+		}
+		finish(index, response, err)
+	})
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"github.com/driftproof/driftproof/internal/kvclient/router"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -43,6 +44,18 @@ func TestRevocationRefusesReadsInProgress(t *testing.T) {
 		}
 		require.Equal(t, 1, callCount)
 	}
+}
+
+func TestRevocationRefusesTheGetsOfAMultiGetInProgress(t *testing.T) {
+	principal := newTokenPrincipal(wire.TokenRole_TOKEN_ROLE_READ_WRITE)
+	caller := GuardedCaller{callerFunction(func(context.Context, *wire.Request) *wire.Response {
+		principal.revocationSequence.Store(2)
+		return &wire.Response{}
+	})}
+	gets := []router.AddressedRequest{{Request: &wire.Request{Operation: wire.Operation_OPERATION_GET, TenantId: ownTenantID}}}
+	var code wire.Code
+	caller.CallAll(WithPrincipal(t.Context(), principal), gets, func(_ int, response *wire.Response, _ error) { code = response.Code })
+	require.Equal(t, wire.Code_CODE_UNAUTHENTICATED, code)
 }
 
 func TestRevokedAdminCreatesNoToken(t *testing.T) {
