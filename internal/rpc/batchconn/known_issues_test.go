@@ -61,7 +61,10 @@ func (c linkConnection) Write(data []byte) (int, error) {
 		if rate := c.link.uplinkBytesPerSecond; rate > 0 {
 			delay += time.Duration(len(packet)) * time.Second / time.Duration(rate)
 		}
-		err := task.System{}.Sleep(c.ctx, delay)
+		err := c.ctx.Err()
+		if delay > 0 { // With the race detector, a select on an expired timer in a synctest bubble can crash the Go runtime.
+			err = task.System{}.Sleep(c.ctx, delay)
+		}
 		if err == nil && !c.link.isCut.Load() {
 			_, err = c.Conn.Write(packet)
 		}
