@@ -70,6 +70,13 @@ func NewQueue(capacity int64) *Queue {
 	return &Queue{capacity: capacity, connectionDivisor: 1, shares: map[Owner]*share{}, connectionBytes: map[connectionKey]int64{}}
 }
 
+// HasWaiter reports whether a request of owner waits.
+func (q *Queue) HasWaiter(owner Owner) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.shares[owner] != nil && len(q.shares[owner].waiters) > 0
+}
+
 func (q *Queue) getHeldBytes() int64 {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()

@@ -55,6 +55,9 @@ var requestPool = sync.Pool{New: func() any { return &wire.Request{} }}
 
 // sendRequest is routeRequest with memory reserved for the result.
 func (db *DB) sendRequest(ctx context.Context, request *wire.Request) *wire.Response {
+	if reservation := GetReservation(ctx); reservation != nil && request.Operation == wire.Operation_OPERATION_GET && reservation.IsQueueing() {
+		request.MaxValueBytes = router.LargeValueBytes // A large value would only be discarded.
+	}
 	return reserveResult(ctx, db.routeRequest(ctx, request))
 }
 

@@ -20,6 +20,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/base/hlc"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/kvclient/router"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -213,6 +214,7 @@ func (m *multiGet) coverKeys(tenant keyspace.TenantID, indexes []int) keyspace.S
 // readKeys replaces the results at indexes with those at view's timestamp. It returns the first refusal, if any.
 //
 // The first round gets only the length of a value above an equal share of MaxBatchBytes, so an oversized batch is refused without reading it.
+// Under a Reservation that applies to every large value, so that none is read before it has memory.
 func (m *multiGet) readKeys(ctx context.Context, view readView, indexes []int) *wire.Response {
 	db, keys, results := m.db, m.keys, m.results
 	var refusal atomic.Pointer[wire.Response]
@@ -226,15 +228,14 @@ func (m *multiGet) readKeys(ctx context.Context, view readView, indexes []int) *
 	}
 	recordResponse := func(index int, response *wire.Response) {
 		// The value replaces that of an earlier attempt, which has its reservation.
-		if err := reserveBytes(ctx, len(response.Value)-m.reservedBytes[index]); err != nil {
+		length, countedBytes := len(response.Value)+int(response.OmittedValueBytes), omittedBytes[index]
+		omittedBytes[index] = int(response.OmittedValueBytes)
+		if total := valueBytes.Add(int64(length - countedBytes)); total > MaxBatchBytes {
+			response = wire.Refusef(wire.Code_CODE_TOO_LARGE, "the values have at least %d bytes; the limit is %d", total, MaxBatchBytes)
+		} else if err := reserveBytes(ctx, length-m.reservedBytes[index]); err != nil {
 			response = wire.ErrorResponse(err)
 		}
-		m.reservedBytes[index] = max(m.reservedBytes[index], len(response.Value))
-		countedBytes := omittedBytes[index]
-		omittedBytes[index] = int(response.OmittedValueBytes)
-		if total := valueBytes.Add(int64(len(response.Value) + omittedBytes[index] - countedBytes)); total > MaxBatchBytes {
-			response = wire.Refusef(wire.Code_CODE_TOO_LARGE, "the values have at least %d bytes; the limit is %d", total, MaxBatchBytes)
-		}
+		m.reservedBytes[index] = max(m.reservedBytes[index], length)
 		if !isReadComplete(response) {
 			refusal.CompareAndSwap(nil, response)
 			return
@@ -242,6 +243,9 @@ func (m *multiGet) readKeys(ctx context.Context, view readView, indexes []int) *
 		results[index], m.unchangedThrough[index] = decodeResult(response), view.at
 	}
 	maxValueBytes := MaxBatchBytes / len(keys)
+	if GetReservation(ctx) != nil {
+		maxValueBytes = min(maxValueBytes, router.LargeValueBytes)
+	}
 	readRound := func(indexes []int, shedResponses []*wire.Response) {
 		for start := 0; start < len(indexes) && refusal.Load() == nil; {
 			start += m.sendGets(ctx, view, indexes[start:], maxValueBytes, func(offset int, response *wire.Response) {

@@ -13,6 +13,10 @@ const listEntryBytes = 320
 type Reservation interface {
 	// Reserve returns an error if the call may not hold byteCount more bytes. The read then fails with that error.
 	Reserve(byteCount int64) error
+	// IsQueueing reports whether the call has no memory for large data, and would have to wait for it.
+	IsQueueing() bool
+	// Defer refuses byteCount more bytes, so that the call is repeated once it has them.
+	Defer(byteCount int64) error
 	// AcquireWorkers grants the call up to maxCount more goroutines until release.
 	AcquireWorkers(maxCount int) (grantedCount int, release func())
 	// GetParallelBytes returns how many bytes of values the call may have in execution, where the node copies each several times.
@@ -34,6 +38,9 @@ func GetReservation(ctx context.Context) Reservation {
 
 // reserveResult returns response, or a refusal in its place. The response to a write has no data, and is never replaced.
 func reserveResult(ctx context.Context, response *wire.Response) *wire.Response {
+	if response.OmittedValueBytes > 0 {
+		return wire.ErrorResponse(GetReservation(ctx).Defer(int64(response.OmittedValueBytes)))
+	}
 	byteCount := len(response.Value)
 	for _, item := range response.Items {
 		byteCount += len(item.Key) + len(item.Value)

@@ -3,7 +3,9 @@ package node
 import (
 	"context"
 	"os"
+	"runtime"
 	"runtime/debug"
+	"runtime/metrics"
 
 	"golang.org/x/sync/semaphore"
 
@@ -49,8 +51,17 @@ func newFetchLimit(capacity int64) func(byteCount int64) (release func()) {
 	return func(byteCount int64) func() {
 		byteCount = min(byteCount, capacity)
 		_ = fetching.Acquire(context.Background(), byteCount) // It fails only with its context.
-		admission.AwaitHeap(byteCount)
+		collectIfAboveLimit()
 		return func() { fetching.Release(byteCount) }
+	}
+}
+
+// collectIfAboveLimit enforces the runtime's soft memory limit. A result that finds no memory is garbage, which
+// no account bounds, and many threads fetch hundreds of megabytes during one concurrent collection.
+func collectIfAboveLimit() {
+	samples := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/gomemlimit:bytes"}}
+	if metrics.Read(samples); samples[0].Value.Uint64() > samples[1].Value.Uint64() {
+		runtime.GC()
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/admission"
@@ -28,7 +29,7 @@ type callMemory struct {
 	// largeBytes is what large was sized for, and usedBytes <= largeBytes what the call needs.
 	largeBytes, usedBytes int64
 	// refusedBytes is the sum of the large amounts that Reserve has refused.
-	refusedBytes int64
+	refusedBytes atomic.Int64
 	// hasLargeRequest is set if large covers the request, so that the call cannot release it to wait.
 	hasLargeRequest bool
 }
@@ -72,11 +73,21 @@ func (m *callMemory) Reserve(byteCount int64) error {
 	}
 	neededBytes := max(m.largeBytes, m.usedBytes+byteCount)
 	if !m.large.TryResize(neededBytes) {
-		m.refusedBytes += byteCount
-		return m.large.DescribeShortage(byteCount)
+		return m.Defer(byteCount)
 	}
 	m.largeBytes, m.usedBytes = neededBytes, m.usedBytes+byteCount
 	return nil
+}
+
+func (m *callMemory) IsQueueing() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.largeBytes == 0 && m.account.Calls.HasWaiter(m.owner)
+}
+
+func (m *callMemory) Defer(byteCount int64) error {
+	m.refusedBytes.Add(byteCount)
+	return m.large.DescribeShortage(byteCount)
 }
 
 func (m *callMemory) AcquireWorkers(maxCount int) (grantedCount int, release func()) {
@@ -99,18 +110,17 @@ func (m *callMemory) receiveRequest(ctx context.Context, reader io.Reader, reque
 	if err := m.large.Acquire(ctx, m.connection, m.largeBytes, timeout); err != nil {
 		return nil, err
 	}
-	admission.AwaitHeap(requestBytes)
 	return m.large.ReadUpload(ctx, m.connection, reader, int(requestBytes), timeout)
 }
 
 // awaitRefusedBytes reports whether a read that has failed for lack of memory can be repeated, with that memory reserved.
 // The size of a result is unknown before the read, and the largest one for each read would allow only a few at once.
 func (m *callMemory) awaitRefusedBytes(ctx context.Context) bool {
-	if m.refusedBytes == 0 || m.hasLargeRequest {
+	if m.refusedBytes.Load() == 0 || m.hasLargeRequest {
 		return false
 	}
 	m.large.Release()
-	m.largeBytes, m.usedBytes, m.refusedBytes = m.smallBytes+m.usedBytes+m.refusedBytes, 0, 0
+	m.largeBytes, m.usedBytes = m.smallBytes+m.usedBytes+m.refusedBytes.Swap(0), 0
 	deadline, _ := ctx.Deadline()
 	return m.large.Acquire(ctx, m.connection, m.largeBytes, time.Until(deadline)) == nil
 }

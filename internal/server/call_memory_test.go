@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -201,5 +202,40 @@ func TestBatchTakesGoroutinesThatAreReleasedAfterItsStart(t *testing.T) {
 		recorder := serveRequest(NewHTTPHandler(config), "POST", multiGetTarget, `{"keys":[`+strings.Repeat(`"aw==",`, 999)+`"aw=="]}`)
 		time.Sleep(time.Minute) // As above.
 		require.Equal(t, 200, recorder.Code, "%.200s", recorder.Body)
+	})
+}
+
+// boundedValueCaller applies max_value_bytes, and counts the large values that it returns.
+type boundedValueCaller struct{ fetchCount atomic.Int64 }
+
+func (c *boundedValueCaller) Call(ctx context.Context, address string, request *wire.Request) (*wire.Response, error) {
+	response, err := largeValueCaller{}.Call(ctx, address, request)
+	if length := uint32(len(response.Value)); length > request.MaxValueBytes && request.MaxValueBytes > 0 {
+		response.Value, response.OmittedValueBytes = nil, length
+	} else if length > admission.SmallBytes {
+		c.fetchCount.Add(1)
+	}
+	return response, err
+}
+
+func TestQueuedReadsFetchEachLargeValueOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		caller := &boundedValueCaller{}
+		config := newCallerConfig(caller)
+		handler, release := NewHTTPHandler(config), admissiontest.FillQueue(t, config.Account.Calls)
+		var calls sync.WaitGroup
+		calls.Go(func() {
+			assert.Greater(t, serveRequest(handler, "POST", multiGetTarget, threeLargeKeys).Body.Len(), 3<<20)
+		})
+		synctest.Wait()
+		calls.Go(func() {
+			assert.Equal(t, 1<<20, serveRequest(handler, "GET", "/v1/tenants/t/keys/large", "").Body.Len())
+		})
+		require.Equal(t, 200, serveRequest(handler, "GET", "/v1/tenants/t/keys/small", "").Code)
+		synctest.Wait()
+		release()
+		calls.Wait()
+		time.Sleep(time.Minute) // As above.
+		require.EqualValues(t, 4, caller.fetchCount.Load())
 	})
 }

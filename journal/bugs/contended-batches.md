@@ -28,3 +28,5 @@ Each entry is one run of 256 clients for 30 s, at load averages of 50 to 90.
 **Cost.** A large put waits for up to four writes of each earlier batch of its tenant, instead of one.
 
 **Limits.** A batch is still not atomic. It can be applied in part if it has over four large writes, spans several nodes, or interleaves with another batch of its client.
+
+**Since then.** [One node admits a batch](../decisions/large-batch-admission.md) for all nodes, and `batch_id` is gone.

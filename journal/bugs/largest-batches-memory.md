@@ -39,3 +39,5 @@ With the batch's 60 MiB, that nearly fills the heap's 112 MiB, so reusing buffer
 **Tests.** With `-heavy`, `TestLargestGRPCBatchesStayWithinMemory` is expected to fail. `TestLargestBatchesStayWithinMemory`, for HTTP, passes, but also did once before the change.
 
 **Cost.** The gRPC load completed 16 or 17 batches, against 22.
+
+**Since then.** Batches above an eighth of `--memory` are refused, and a batch [executes only what its charge covers](../decisions/reads-of-large-values.md#the-largest-grpc-batches). The gRPC test passes.

@@ -36,3 +36,7 @@ With the full weight that small data has, the eighth unread list on the smallest
 **Cost.** One gRPC connection's results get two fifths of the queue instead of half. The effect on throughput was not measured. The room that remains is a tenth of the queue, less if single results are nearly that large, so the largest results of another connection can still wait.
 
 **Tests.** `TestUnsentGRPCListsLimitOnlyTheirConnection` and `TestConnectionThatWaitsForItsOwnBytesDelaysNoOther`.
+
+## Since then
+
+A slow upload [lends the memory that it does not need yet](../decisions/lending-upload-memory.md), which closed the open case above.

@@ -25,7 +25,6 @@ import (
 	"github.com/driftproof/driftproof/client"
 	"github.com/driftproof/driftproof/internal/rpc/batchwire"
 	"github.com/driftproof/driftproof/internal/rpc/framing/framingtest"
-	"github.com/driftproof/driftproof/internal/testing/knownissue"
 	"github.com/driftproof/driftproof/internal/tools/localcluster"
 	"github.com/driftproof/driftproof/internal/wire"
 	"github.com/driftproof/driftproof/test/harness"
@@ -139,7 +138,7 @@ func TestLargestGRPCBatchesStayWithinMemory(t *testing.T) {
 	const maxAcceptedCount, maxValidCount = 7, 15
 	for name, writeCount := range map[string]int{"largest accepted": maxAcceptedCount, "largest valid": maxValidCount} {
 		t.Run(name, func(t *testing.T) {
-			f := startFixture(t, localcluster.Config{})
+			f := startFixture(t, localcluster.Config{Retention: 5 * time.Second, GCInterval: time.Second}) // The default retention would keep over 50 GB.
 			connection, err := grpc.NewClient(f.Nodes[0].Address, grpc.WithTransportCredentials(insecure.NewCredentials()))
 			require.NoError(t, err)
 			defer connection.Close()
@@ -157,10 +156,6 @@ func TestLargestGRPCBatchesStayWithinMemory(t *testing.T) {
 				_ = sendBatch(ctx, writeCount)
 			}, func() bool { return f.readPeakMiB() > maxResidentMiB })
 			t.Logf("the peak is %d MiB", f.readPeakMiB())
-			if writeCount == maxAcceptedCount {
-				require.LessOrEqual(knownissue.ExpectFailure(t), f.readPeakMiB(), maxResidentMiB)
-				return
-			}
 			require.LessOrEqual(t, f.readPeakMiB(), maxResidentMiB)
 		})
 	}

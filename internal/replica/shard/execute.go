@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"cmp"
 
 	"github.com/driftproof/driftproof/internal/base/hlc"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
@@ -26,12 +27,20 @@ type Read struct {
 	reservation cacheReservation
 	// measurement, if set, replaces a scan.
 	measurement *groupMeasurement
+	// DeferLarge, if set, receives a get whose value exceeds mvcc.LargeValueBytes, and executes it later.
+	DeferLarge func(Read)
 }
 
 // Execute answers the read from reader, which was opened after the read was
 // handed to the host. It runs on any task. An error is the engine's.
 func (read Read) Execute(reader *mvcc.Reader) error {
 	response, err := read.fetch(reader)
+	if omittedBytes := response.GetOmittedValueBytes(); omittedBytes > 0 && omittedBytes <= cmp.Or(read.Call.Request.MaxValueBytes, omittedBytes) {
+		deferLarge := read.DeferLarge
+		read.DeferLarge = nil
+		deferLarge(read)
+		return nil
+	}
 	// Both checks follow the fetch, so they cover whatever state it saw (G4).
 	switch {
 	case err != nil:
@@ -74,7 +83,11 @@ func (read Read) fetch(reader *mvcc.Reader) (response *wire.Response, err error)
 	case wire.Operation_OPERATION_CHECKSUM:
 		response.Checksum, response.ItemCount, err = read.computeChecksum(reader)
 	default:
-		version, omittedBytes, isFound, err := reader.GetBounded(tenant, request.Key, read.Timestamp, int(request.MaxValueBytes))
+		maxValueBytes := int(request.MaxValueBytes)
+		if read.DeferLarge != nil {
+			maxValueBytes = min(cmp.Or(maxValueBytes, mvcc.LargeValueBytes), mvcc.LargeValueBytes)
+		}
+		version, omittedBytes, isFound, err := reader.GetBounded(tenant, request.Key, read.Timestamp, maxValueBytes)
 		if omittedBytes > 0 {
 			return &wire.Response{VersionTimestamp: uint64(version.Timestamp), OmittedValueBytes: uint32(omittedBytes)}, nil
 		}

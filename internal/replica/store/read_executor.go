@@ -19,9 +19,9 @@ const (
 
 // readExecutor reads the engine and the log outside the workers. Each kind of read has its own pool, so none queues behind a longer kind.
 type readExecutor struct {
-	engine                                      *mvcc.Engine
-	check                                       func(error) bool
-	getPool, shortScanPool, scanPool, fetchPool *task.Pool
+	engine                                                    *mvcc.Engine
+	check                                                     func(error) bool
+	getPool, largeGetPool, shortScanPool, scanPool, fetchPool *task.Pool
 }
 
 func newReadExecutor(s *Store) *readExecutor {
@@ -29,6 +29,7 @@ func newReadExecutor(s *Store) *readExecutor {
 		engine:        s.config.Engine,
 		check:         s.check,
 		getPool:       task.NewPool(s.tasks, getTasksPerWorker*s.config.WorkerCount),
+		largeGetPool:  task.NewPool(s.tasks, s.config.WorkerCount),
 		shortScanPool: task.NewPool(s.tasks, s.config.WorkerCount),
 		fetchPool:     task.NewPool(s.tasks, fetchTasksPerWorker*s.config.WorkerCount),
 		scanPool:      task.NewPool(s.tasks, s.config.WorkerCount),
@@ -37,9 +38,18 @@ func newReadExecutor(s *Store) *readExecutor {
 
 // startGets keeps the slice.
 func (e *readExecutor) startGets(gets []shard.Read) {
+	deferLarge := e.startLargeGet
+	for index := range gets {
+		gets[index].DeferLarge = deferLarge
+	}
 	for reads := range slices.Chunk(gets, getsPerTask) {
 		e.getPool.Submit(func() { e.executeReads(reads) })
 	}
+}
+
+// startLargeGet keeps a large value from delaying the other gets of a task, which may be other tenants'.
+func (e *readExecutor) startLargeGet(get shard.Read) {
+	e.largeGetPool.Submit(func() { e.executeReads([]shard.Read{get}) })
 }
 
 // startScan takes any read but a get.

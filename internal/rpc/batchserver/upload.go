@@ -112,7 +112,6 @@ func (s *serverStream) receiveFrame(stream *framing.Stream) (frame []byte, memor
 	defer reader.isClosed.Store(true)
 	memory, err = s.admitFrame(prefix, size, timeout)
 	if reader.frame = stream.OpenFrame(size); err == nil {
-		admission.AwaitHeap(int64(size))
 		if frame, err = memory.ReadUpload(stream.Context(), uploadSender{stream}, reader, size, timeout); len(frame) == size {
 			return frame, memory, nil
 		}

@@ -14,7 +14,6 @@ import (
 
 	"google.golang.org/grpc/metadata"
 
-	"github.com/driftproof/driftproof/internal/admission"
 	"github.com/driftproof/driftproof/internal/rpc/framing"
 )
 
@@ -115,9 +114,6 @@ func (s *sender) receiveFrames(stream *framing.Stream) error {
 			continue
 		}
 		s.isActive.Store(true)
-		if len(frame) > framing.TargetWriteBytes { // A majority does not wait for a slow follower, whose backlog no client's budget bounds.
-			admission.AwaitHeapUnderPressure(int64(len(frame)))
-		}
 		s.transport.config.Handler.HandleFrame(s.key.to, frame)
 	}
 }

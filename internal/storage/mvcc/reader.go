@@ -20,8 +20,8 @@ const (
 	MaxPageItems = 10_000
 	// maxPageBytes ends a page after the item that reaches it.
 	maxPageBytes = 1 << 20
-	// A value above largeValueBytes takes far longer to copy than to admit.
-	largeValueBytes = 256 << 10
+	// LargeValueBytes is the size above which a value takes far longer to copy than to admit.
+	LargeValueBytes = 256 << 10
 )
 
 // Reader is a consistent view of the batches committed before NewReader, for one goroutine. It pins
@@ -87,7 +87,7 @@ func (r *Reader) getError() error {
 
 // admitValue precedes the fetch of a value.
 func (r *Reader) admitValue(length int) (release func()) {
-	if admit := r.engine.options.AdmitLargeValue; length > largeValueBytes && admit != nil {
+	if admit := r.engine.options.AdmitLargeValue; length > LargeValueBytes && admit != nil {
 		return admit(int64(length))
 	}
 	return func() {}
