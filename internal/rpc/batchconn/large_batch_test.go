@@ -3,6 +3,7 @@ package batchconn
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -13,6 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftproof/driftproof/internal/admission"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/base/task"
 	"github.com/driftproof/driftproof/internal/kvclient"
@@ -49,14 +51,22 @@ func connectToTwoNodes(t *testing.T, nodes [2]framing.Handler, splitKey string) 
 	return kvclient.New(shardRouter, task.System{}).NewSession(0).Tenant("t", batchTenantID)
 }
 
+// newSmallNode applies one of a tenant's smallest large writes in each writeDuration.
+func newSmallNode(writeDuration time.Duration) framing.Handler {
+	return newDelayingHandlerWithCapacity(writeDuration, admission.MinCapacity/4)
+}
+
 func TestOverloadedNodesCompleteTheBatchesThatTheyShare(t *testing.T) {
+	// The timers of a bubble share one context of the race detector, which aborts if the tickers of many connections fire on several threads.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	var writes []kvclient.Write
 	for index := range 4 {
-		writes = append(writes, kvclient.Write{Key: fmt.Append(nil, index), Value: make([]byte, largeValueBytes)})
+		writes = append(writes, kvclient.Write{Key: fmt.Append(nil, index), Value: make([]byte, maxBatchBytes+1)})
 	}
-	for _, splitKey := range []string{"1", "2", "3"} {
+	// With equal parts the faster node decides, and starts more batches than the other can finish.
+	for splitKey, minRatio := range map[string]int64{"1": 10, "2": 2, "3": 10} {
 		synctest.Test(t, func(t *testing.T) {
-			nodes, endsAt := [2]framing.Handler{newDelayingHandler(100 * time.Millisecond), newDelayingHandler(130 * time.Millisecond)}, time.Now().Add(15*time.Second)
+			nodes, endsAt := [2]framing.Handler{newSmallNode(100 * time.Millisecond), newSmallNode(130 * time.Millisecond)}, time.Now().Add(15*time.Second)
 			var completeCount, partialCount atomic.Int64
 			var clients sync.WaitGroup
 			for range 48 {
@@ -76,7 +86,7 @@ func TestOverloadedNodesCompleteTheBatchesThatTheyShare(t *testing.T) {
 				})
 			}
 			clients.Wait()
-			require.Greater(t, completeCount.Load(), 2*partialCount.Load(), "with a split at key %s", splitKey)
+			require.Greater(t, completeCount.Load(), minRatio*partialCount.Load(), "with a split at key %s", splitKey)
 		})
 	}
 }

@@ -23,9 +23,13 @@ const halfTimeout, largeValueBytes = wire.DefaultTimeout / 2, 1 << 20
 
 // newDelayingHandler applies one large write in each writeDuration.
 func newDelayingHandler(writeDuration time.Duration) framing.Handler {
+	return newDelayingHandlerWithCapacity(writeDuration, admission.MinCapacity)
+}
+
+func newDelayingHandlerWithCapacity(writeDuration time.Duration, capacity int64) framing.Handler {
 	return batchserver.NewHandler(func(requests []*wire.Request, respond func(*wire.Response)) {
 		time.AfterFunc(writeDuration, func() { respond(&wire.Response{Id: requests[0].Id}) })
-	}, admission.NewAccount(admission.MinCapacity), nil)
+	}, admission.NewAccount(capacity), nil)
 }
 
 // countAppliedWrites sends a batch of each length from a client of its own, to a node that applies one large write in each writeDuration.
