@@ -2,6 +2,7 @@ package controller
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/base/keyspace"
@@ -28,6 +29,14 @@ func (c *cluster) canBecomeLost(id keyspace.NodeID) bool {
 	defer c.mutex.Unlock()
 	entry := c.nodesByID[id]
 	return entry != nil && !entry.isLost
+}
+
+// isZoneReturning reports whether a node of zone has just ended a long silence. The zone's other nodes probably follow, and a repair
+// would copy all their replicas to that first one. The period is shorter than the silence, so a node that keeps crashing cannot renew it.
+func (c *cluster) isZoneReturning(zone string, now time.Time) bool {
+	return slices.ContainsFunc(c.nodes, func(entry *nodeEntry) bool {
+		return now.Sub(entry.returnedAt) < c.repairDelay/4 && entry.node.Zone == zone
+	})
 }
 
 // updateInactivity records a change of entry.isInactive, which sends wire.AbsentNodes to every node.

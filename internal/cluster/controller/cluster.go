@@ -74,6 +74,8 @@ type nodeEntry struct {
 	// servedTerms holds the term of each shard that the node served as of report.
 	servedTerms map[keyspace.ShardID]uint64
 	mergedAt    time.Time
+	// returnedAt is the end of the last silence of at least half the repair delay.
+	returnedAt time.Time
 	// silentFor and healthyFor grow by planning intervals, so a pause of this process adds nothing.
 	silentFor, healthyFor time.Duration
 	// utilization is the average of placement.EstimateUtilization over utilizationPeriod, or 0 for a node that is not live.

@@ -91,6 +91,9 @@ func (c *cluster) recordReport(entry *nodeEntry, report *wire.NodeReport, now ti
 	if !report.ClockHealthy || report.Node.StartCount != entry.report.GetNode().GetStartCount() {
 		entry.healthyFor = 0
 	}
+	if entry.silentFor >= c.repairDelay/2 {
+		entry.returnedAt = now
+	}
 	entry.liveUntil, entry.silentFor = now.Add(computeNodeTimeout(c.getMinReportInterval())), 0
 	entry.report = &wire.NodeReport{
 		Node: report.Node, Sequence: report.Sequence, ClockOffsetMs: report.ClockOffsetMs, ClockHealthy: report.ClockHealthy, DiskFull: report.DiskFull, CatchingUp: report.CatchingUp,

@@ -59,7 +59,7 @@ func (p *placer) buildNodeView(n *nodeEntry, now time.Time) placement.NodeView {
 	case n.report == nil && n.silentFor < startTimeout:
 		view.State = placement.NodeStarting
 	// A silence that an earlier controller stored may have ended since.
-	case n.silentFor >= c.repairDelay && now.Sub(c.startedAt) >= c.getFirstReportsTimeout():
+	case n.silentFor >= c.repairDelay && now.Sub(c.startedAt) >= c.getFirstReportsTimeout() && !c.isZoneReturning(n.node.Zone, now):
 		view.State = placement.NodeDead
 	default:
 		view.State = placement.NodeSilent
