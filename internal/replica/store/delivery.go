@@ -69,7 +69,7 @@ func (w *worker) controlFlow(slot *slot, received envelope) bool {
 	}
 	isAdmitted, refusal := s.spaceGuard.admitAppend(slot, received)
 	if refusal != nil {
-		w.SendMessage(received.node, slot.id, message.MakeReply(&wire.ReplicaMessage{NoSpace: refusal}))
+		w.SendMessage(received.node, slot.id, message.MakeReply(refusal))
 	}
 	return isAdmitted
 }

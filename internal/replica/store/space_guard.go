@@ -19,7 +19,7 @@ import (
 
 // A follower drops each append and snapshot that does not fit on its disk, and its leader then pauses it (S12). The deletes
 // that would free the disk come later in the same log, so a replica that stays paused asks to be removed from its shard.
-// It keeps its data and its vote until that change has committed. The controller adds a learner once a node has space.
+// It keeps its data and its vote until that change has committed. One that cannot be removed asks for a snapshot, which lacks the deleted values.
 const (
 	// A refused shard waits for as long as it has been refused, within these bounds.
 	minSpaceRetryDelay, maxSpaceRetryDelay = time.Second, 20 * time.Second
@@ -51,7 +51,7 @@ type shortage struct {
 }
 
 // admitAppend reports whether the replica in slot should see received, which has entries.
-func (g *spaceGuard) admitAppend(slot *slot, received envelope) (isAdmitted bool, refusal *wire.NoSpace) {
+func (g *spaceGuard) admitAppend(slot *slot, received envelope) (isAdmitted bool, refusal *wire.ReplicaMessage) {
 	space, message := g.store.config.Space, received.message.Raft
 	var byteCount uint64
 	for _, entry := range message.Entries {
@@ -85,7 +85,7 @@ func containsPut(entry *raftpb.Entry) bool {
 }
 
 // recordRefusal returns the message for the shard's leader, or nil if it has had one for this attempt or cannot read it.
-func (g *spaceGuard) recordRefusal(shard *wire.Descriptor, lastIndex uint64, isNeeded bool) *wire.NoSpace {
+func (g *spaceGuard) recordRefusal(shard *wire.Descriptor, lastIndex uint64, isNeeded bool) *wire.ReplicaMessage {
 	config, now := &g.store.config, g.store.ReadMonotonic()
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
@@ -97,11 +97,15 @@ func (g *spaceGuard) recordRefusal(shard *wire.Descriptor, lastIndex uint64, isN
 	}
 	delay := min(max(now-current.firstAt, minSpaceRetryDelay), maxSpaceRetryDelay)
 	g.shortages[shard.ID()] = shortage{firstAt: current.firstAt, retryAt: now + delay, lastIndex: lastIndex}
-	if !config.VersionGate.IsActive(clusterversion.Extended) {
+	isOverdue, isExtended := now-current.firstAt >= removalDelay, config.VersionGate.IsActive(clusterversion.Extended)
+	isRemovable := isExtended && !isNeeded && shard.ID() != keyspace.CatalogShard && shard.FindByNode(config.Node).IsVoter()
+	switch {
+	case isOverdue && !isRemovable && lastIndex != 0:
+		return &wire.ReplicaMessage{SnapshotRequest: &wire.SnapshotRequest{}}
+	case !isExtended:
 		return nil
 	}
-	isRemovable := !isNeeded && shard.ID() != keyspace.CatalogShard && shard.FindByNode(config.Node).IsVoter()
-	return &wire.NoSpace{RetryDelay: int64(delay), RequestsRemoval: isRemovable && now-current.firstAt >= removalDelay && g.admitRemoval(shard, now)}
+	return &wire.ReplicaMessage{NoSpace: &wire.NoSpace{RetryDelay: int64(delay), RequestsRemoval: isOverdue && isRemovable && g.admitRemoval(shard, now)}}
 }
 
 // admitRemoval keeps a node from giving up more replicas than it must. It requires g.mutex.
@@ -118,12 +122,12 @@ func (g *spaceGuard) admitRemoval(shard *wire.Descriptor, now time.Duration) boo
 	return g.store.check(err)
 }
 
-// getShortage reports whether the shard was refused recently, and whether it must still wait.
+// getShortage reports whether the shard was refused recently, and whether its snapshots must still wait.
 func (g *spaceGuard) getShortage(id keyspace.ShardID) (wasRefused, isDelayed bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	current, isFound := g.shortages[id]
-	return isFound, isFound && g.store.ReadMonotonic() < current.retryAt
+	return isFound, isFound && current.lastIndex == 0 && g.store.ReadMonotonic() < current.retryAt
 }
 
 // removeEndedShortages drops the shortages whose retry was not refused, and that of installed, which may be 0.
@@ -151,8 +155,8 @@ func (g *spaceGuard) admitSnapshot(from keyspace.NodeID, header *wire.SnapshotHe
 	}
 	s.config.Logger.Warn("a Raft snapshot does not fit on the disk", "shard", shard.ShardId, "staged_bytes", stagedBytes)
 	if refusal, w := g.recordRefusal(shard, 0, isNeeded), s.findWorker(shard.ID()); refusal != nil {
-		reply := &wire.ReplicaMessage{FromReplicaId: header.ToReplicaId, ToReplicaId: header.FromReplicaId, NoSpace: refusal}
-		w.post(input{action: func() { w.SendMessage(from, shard.ID(), consensus.Message{Control: reply}) }})
+		refusal.FromReplicaId, refusal.ToReplicaId = header.ToReplicaId, header.FromReplicaId
+		w.post(input{action: func() { w.SendMessage(from, shard.ID(), consensus.Message{Control: refusal}) }})
 	}
 	return false
 }

@@ -11,7 +11,6 @@ import (
 
 	"github.com/driftproof/driftproof/internal/base/clusterversion"
 	"github.com/driftproof/driftproof/internal/replica/consensus"
-	"github.com/driftproof/driftproof/internal/testing/knownissue"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -33,11 +32,7 @@ func TestFullFollowerRequestsASnapshotOrItsRemoval(t *testing.T) {
 					})
 				}
 			})
-			var checker require.TestingT = t
-			if version < clusterversion.Extended {
-				checker = knownissue.ExpectFailure(t)
-			}
-			require.True(checker, hasRequested, "the follower only drops its backlog")
+			require.True(t, hasRequested, "the follower only drops its backlog")
 		})
 	}
 }

@@ -129,6 +129,22 @@ func TestFullFollowerTakesTheBacklogOfALeaderThatReachesNoOtherVoter(t *testing.
 	})
 }
 
+// The backlog has more puts than the follower has space, and the majority needs that follower, so it cannot be removed.
+func TestNeededFollowerTakesASnapshotInPlaceOfABacklogThatDoesNotFit(t *testing.T) {
+	runScenario(t, retainingConfig, func(c *Cluster) {
+		client, tenant, lagging := isolateFollower(c)
+		require.True(c, client.Write(tenant, "large", Write{PaddingBytes: 3 << 20}).IsServed())
+		require.True(c, client.Write(tenant, "large", Write{IsDelete: true}).IsServed())
+		require.True(c, isKeyRemovedWithin(c.Nodes[0], tenant, "large", 2*time.Minute))
+		defer reportFreeSpace(lagging, 3<<20, 10<<20)()
+		c.HealNetwork()
+		c.Sleep(2 * time.Second)
+		c.Nodes[1].Kill()
+		isCommitted := isTrueWithin(c, time.Minute, func() bool { return client.Write(tenant, "key", Write{IsDelete: true}).IsServed() })
+		require.True(c, isCommitted, "no delete commits although a snapshot would fit")
+	})
+}
+
 func TestFullFollowerTakesTheSnapshotThatBlocksDeletes(t *testing.T) {
 	runScenario(t, Config{}, func(c *Cluster) {
 		client, tenant, lagging := isolateFollower(c)
