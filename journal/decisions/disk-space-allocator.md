@@ -49,4 +49,4 @@ Memtables and rewrites now count as taken, and a leader waits 3 s for a healthy 
 - With a paused follower, commits resume 3 s later after another voter's failure.
 - The code did not shrink: the files of this area have about as many lines as before, because differential snapshots stayed.
 
-**Tests.** `internal/testing/sim/full_disk_test.go`, whose random runs passed 120 seeds, `TestCompactionWithoutSpaceIsCancelledAndRepeated`, `TestBlobFileRewritesWaitForFreeSpace`, and the seven tests that were marked as known issues.
+**Tests.** `internal/testing/sim/full_disk_test.go`, whose random runs passed 120 seeds, `TestCompactionWithoutSpaceFailsAndCanBeRepeated`, `TestBlobFileRewritesWaitForFreeSpace`, and the seven tests that were marked as known issues.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/base/task"
@@ -39,7 +40,6 @@ type replicaSweep struct {
 // Replicas take turns, one bounded batch each, on a single task (G6).
 func (s *sweeper) sweepReplicas() {
 	swept := map[*shard.View]*shard.Status{}
-	defer func() { s.sweptStatuses = swept }()
 	defer s.engine.EndSweepPass()
 	var pending []*replicaSweep
 	for _, replica := range s.store.registry.list() {
@@ -53,6 +53,7 @@ func (s *sweeper) sweepReplicas() {
 			pending = append(pending, &replicaSweep{status: status, revisits: revisits})
 		}
 	}
+	s.sweptStatuses = swept
 	for len(pending) > 0 && s.store.ctx.Err() == nil {
 		work := pending[0]
 		pending = pending[1:]
@@ -66,6 +67,10 @@ func (s *sweeper) sweepReplicas() {
 func (s *sweeper) sweepBatch(work *replicaSweep) bool {
 	view := work.status.View
 	sweep, err := s.planBatch(work)
+	if errors.Is(err, diskspace.ErrNoSpace) {
+		delete(s.sweptStatuses, view) // The next pass tries again.
+		return false
+	}
 	if !s.store.check(err) || sweep == nil {
 		return false
 	}

@@ -61,6 +61,12 @@ func (u Usage) GetFreeBytes(class Class) uint64 {
 	return subtractBytes(u.AvailableBytes, floors[class])
 }
 
+// GetCleanupBytes returns the space that all other classes leave to Cleanup, or 0 on a volume without a capacity.
+func (u Usage) GetCleanupBytes() uint64 {
+	u.AvailableBytes = u.TotalBytes
+	return u.GetFreeBytes(Cleanup) - u.GetFreeBytes(Quorum)
+}
+
 func subtractBytes(minuend, subtrahend uint64) uint64 { return minuend - min(minuend, subtrahend) }
 
 // Allocator is safe for concurrent use, except that calls of Sample must not overlap.
@@ -139,6 +145,12 @@ func (a *Allocator) Allocate(class Class, byteCount uint64) bool {
 
 // RecordAllocation counts byteCount bytes of log entries, for a writer that has checked GetFreeBytes before it knew their size.
 func (a *Allocator) RecordAllocation(byteCount uint64) { a.allocatedBytes.Add(byteCount) }
+
+// ReadCleanupBytes asks the file system for Usage.GetCleanupBytes.
+func (a *Allocator) ReadCleanupBytes() uint64 {
+	usage, _ := a.readUsage()
+	return usage.GetCleanupBytes()
+}
 
 // ReadFreeBytes asks the file system what class may take now. It is for a writer of large files, which calls it between its writes.
 // Sample reports a failure of the file system.

@@ -2,10 +2,13 @@ package mvcc
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"math"
 	"runtime"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -15,14 +18,17 @@ import (
 
 // A compaction frees its inputs only at its end, so its size is bounded by the free space (S6).
 const (
-	// Compactions are sized for 1/compactionDivisor of the free space.
-	compactionDivisor = 4
+	// A partition has 1/partitionDivisor of the free space, because a compaction may span several, and may start when less is free.
+	partitionDivisor = 16
 	// A manual compaction takes at most 1/minPartitionCount of the tables at once, however much space is free.
 	// maxPartitionCount bounds the number of tables, however little is free.
 	minPartitionCount, maxPartitionCount = 8, 4096
-	minPartitionBytes                    = 1 << 20
+	// Below minTableBytes, the footers of the tables take more space than their smaller compactions save.
+	minTableBytes = 192 << 10
 	// tablesPerCompaction is Pebble's limit on the tables that a new table overlaps in the next level, plus one at each end.
 	tablesPerCompaction = 12
+	// Concurrent compactions take about 1/concurrencyDivisor of the free space.
+	concurrencyDivisor = 4
 )
 
 // compactor runs manual compactions, and keeps those and Pebble's own within the free space.
@@ -37,35 +43,22 @@ type compactor struct {
 	hasUnusedOutput atomic.Bool
 	// isFlushStarting is set from the start of a flush until it creates its first file.
 	isFlushStarting atomic.Bool
+	// manualMutex is held during the manual compactions that cancelManual ends.
+	manualMutex  sync.Mutex
+	cancelManual atomic.Pointer[context.CancelCauseFunc]
 }
 
-// hasSpaceToCompact reports whether a copy of all tables that a compaction of keys may read would fit.
-func (c *compactor) hasSpaceToCompact(keys keyRange) (bool, error) {
-	tables, _, err := c.listTables()
-	return sumExpandedInputBytes(tables, keys) <= c.readFreeBytes(), err
-}
-
-// sumExpandedInputBytes returns the size of the tables that overlap keys, or another such table of a higher level.
-// A table that was written with more free space may span several partitions.
-func sumExpandedInputBytes(tables []tableExtent, keys keyRange) (totalBytes uint64) {
-	slices.SortStableFunc(tables, func(a, b tableExtent) int { return a.level - b.level })
-	expanded, level := keys, 0
-	for _, table := range tables {
-		if table.level != level {
-			keys, level = expanded, table.level
-		}
-		if bytes.Compare(table.start, keys.end) <= 0 && bytes.Compare(keys.start, table.end) <= 0 {
-			totalBytes += table.byteCount
-			expanded.start = slices.MinFunc([][]byte{expanded.start, table.start}, bytes.Compare)
-			expanded.end = slices.MaxFunc([][]byte{expanded.end, table.end}, bytes.Compare)
-		}
+// limitTableSizes lets the compaction of one table fit into the space that is left for cleanup, however long ago the table was written.
+func (c *compactor) limitTableSizes(options *pebble.Options) {
+	maxBytes := max(cmp.Or(c.engine.options.Space.ReadCleanupBytes()/tablesPerCompaction, math.MaxUint32), minTableBytes)
+	for level, targetBytes := range options.TargetFileSizes {
+		options.TargetFileSizes[level] = min(targetBytes, int64(maxBytes))
 	}
-	return totalBytes
 }
 
 // computePartitionBytes returns the size of the tables that one compaction may rewrite.
 func (c *compactor) computePartitionBytes(totalBytes uint64) uint64 {
-	return max(c.readFreeBytes()/compactionDivisor, totalBytes/maxPartitionCount, minPartitionBytes)
+	return max(c.readFreeBytes()/partitionDivisor, totalBytes/maxPartitionCount, minTableBytes)
 }
 
 // tableExtent is the key range, with an inclusive end, and the size of a table.
@@ -107,10 +100,8 @@ func choosePartitionKeys(tables []tableExtent, partitionBytes uint64) (keys [][]
 // compactionLimits keep Pebble's own compactions within the free space.
 type compactionLimits struct {
 	// splitKeys end each new table. A sparse table, such as one of deletions, could otherwise overlap all tables of the next level.
-	splitKeys [][]byte
-	// partitionBytes and totalBytes are the sizes for which splitKeys were chosen.
-	partitionBytes, totalBytes uint64
-	maxConcurrency             uint64
+	splitKeys      [][]byte
+	maxConcurrency uint64
 }
 
 // updateLimits keeps the split keys while they roughly fit, since Pebble compacts overlapping tables of level 0 together.
@@ -119,21 +110,24 @@ func (c *compactor) updateLimits() error {
 	if err != nil {
 		return err
 	}
-	limits, partitionBytes := *c.limits.Load(), c.computePartitionBytes(totalBytes)
-	if partitionBytes < limits.partitionBytes/4*3 || partitionBytes/2 > limits.partitionBytes ||
-		max(totalBytes, limits.totalBytes)-min(totalBytes, limits.totalBytes) > partitionBytes/2 {
-		limits = compactionLimits{splitKeys: choosePartitionKeys(tables, partitionBytes), partitionBytes: partitionBytes, totalBytes: totalBytes}
+	keys := choosePartitionKeys(tables, c.computePartitionBytes(totalBytes))
+	if current := c.limits.Load().splitKeys; isSimilarPartitioning(current, keys) {
+		keys = current
 	}
-	var largestBytes uint64
-	for _, table := range tables {
-		largestBytes = max(largestBytes, table.byteCount)
-	}
-	limits.maxConcurrency = math.MaxUint64
-	if totalBytes > partitionBytes {
-		limits.maxConcurrency = partitionBytes / (largestBytes * tablesPerCompaction)
-	}
-	c.limits.Store(&limits)
+	compactionBytes := min(totalBytes, uint64(slices.Max(c.engine.pebbleOptions.TargetFileSizes[:]))*tablesPerCompaction)
+	c.limits.Store(&compactionLimits{splitKeys: keys, maxConcurrency: c.readFreeBytes() / concurrencyDivisor / max(compactionBytes, 1)})
 	return nil
+}
+
+// isSimilarPartitioning reports whether current has at most twice as many keys as ideal, and one within each two adjacent partitions of ideal.
+func isSimilarPartitioning(current, ideal [][]byte) bool {
+	for index := 2; index < len(ideal); index++ {
+		next, _ := slices.BinarySearchFunc(current, ideal[index-2], bytes.Compare)
+		if next == len(current) || bytes.Compare(current[next], ideal[index]) >= 0 {
+			return false
+		}
+	}
+	return len(ideal) > 2 && len(current) <= 2*len(ideal)
 }
 
 func (c *compactor) getConcurrency() (lower, upper int) {
@@ -142,6 +136,9 @@ func (c *compactor) getConcurrency() (lower, upper int) {
 
 // getSpanPolicy returns the policy of a new table that starts at startKey, and the key before which it must end, or nil.
 func (c *compactor) getSpanPolicy(startKey []byte) (policy pebble.SpanPolicy, endKey []byte, err error) {
+	if c.isFlushStarting.Load() { // Several flushes may fill the disk between two calls of ReclaimSpace.
+		err = c.updateLimits()
+	}
 	splitKeys := c.limits.Load().splitKeys
 	index, isFound := slices.BinarySearchFunc(splitKeys, startKey, bytes.Compare)
 	if isFound {
@@ -151,50 +148,47 @@ func (c *compactor) getSpanPolicy(startKey []byte) (policy pebble.SpanPolicy, en
 		endKey = splitKeys[index]
 	}
 	// A table's value blocks stay on the Go heap until it is finished, in 32 KiB each. Large values are in blob files anyway.
-	return pebble.SpanPolicy{DisableValueSeparationBySuffix: true}, endKey, nil
+	return pebble.SpanPolicy{DisableValueSeparationBySuffix: true}, endKey, err
 }
 
-// compactRanges returns diskspace.ErrNoSpace if it has skipped some keys.
+// compactRanges compacts one partition at a time. It returns diskspace.ErrNoSpace if it has skipped any that does not fit.
 func (c *compactor) compactRanges(ctx context.Context, ranges ...keyRange) (result error) {
 	// Unlike the flush within Compact, Flush returns when the disk has failed.
 	if err := c.engine.Flush(); err != nil {
 		return err
 	}
+	c.manualMutex.Lock()
+	defer c.manualMutex.Unlock()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	c.cancelManual.Store(&cancel)
 	for _, keys := range ranges {
-		if isComplete, err := c.compactPartitions(ctx, keys); err != nil {
+		tables, totalBytes, err := c.listTables()
+		if err != nil {
 			return err
-		} else if !isComplete {
-			result = diskspace.ErrNoSpace
+		}
+		partitionBytes := min(c.computePartitionBytes(totalBytes), max(totalBytes/minPartitionCount, minTableBytes))
+		ends := slices.DeleteFunc(choosePartitionKeys(tables, partitionBytes), func(key []byte) bool { return !keys.contains(key) })
+		for _, end := range append(ends, keys.end) {
+			partition := keyRange{keys.start, makeInclusiveEnd(end)} // Compact includes its end.
+			if keys.start = end; partition.isEmpty() {
+				continue
+			}
+			err := c.engine.runUnlessSuspended(func() error { return c.engine.db.Compact(ctx, partition.start, partition.end, false) })
+			if result = cmp.Or(err, result); ignoreNoSpace(err) != nil {
+				return cmp.Or(context.Cause(ctx), err)
+			}
 		}
 	}
 	return result
 }
 
-// compactPartitions compacts keys one partition at a time. It skips those that do not fit, as while a reader pins replaced tables.
-func (c *compactor) compactPartitions(ctx context.Context, keys keyRange) (isComplete bool, err error) {
-	tables, totalBytes, err := c.listTables()
-	if err != nil {
-		return false, err
+// ignoreNoSpace is for work that is repeated later.
+func ignoreNoSpace(err error) error {
+	if errors.Is(err, diskspace.ErrNoSpace) {
+		return nil
 	}
-	partitionBytes := min(c.computePartitionBytes(totalBytes), max(totalBytes/minPartitionCount, minPartitionBytes))
-	ends := slices.DeleteFunc(choosePartitionKeys(tables, partitionBytes), func(key []byte) bool { return !keys.contains(key) })
-	isComplete, start := true, keys.start
-	for _, end := range append(ends, keys.end) {
-		partition := keyRange{start, makeInclusiveEnd(end)} // Compact includes its end.
-		if start = end; partition.isEmpty() {
-			continue
-		}
-		hasSpace, err := c.hasSpaceToCompact(partition)
-		if err != nil {
-			return false, err
-		}
-		if !hasSpace {
-			isComplete = false
-		} else if err := c.engine.db.Compact(ctx, partition.start, partition.end, false); err != nil {
-			return false, err
-		}
-	}
-	return isComplete, nil
+	return err
 }
 
 // makeInclusiveEnd returns a key just below end. Its last byte is still the length of its suffix, as the comparer requires.

@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"errors"
 	"math"
 	"time"
 
@@ -10,10 +11,10 @@ import (
 )
 
 const (
-	// compactionRetryDelay precedes the cancellation of a compaction, which Pebble starts again at once.
-	compactionRetryDelay = time.Second
-	// flushSpaceTimeout covers the cancellation of a compaction and the deletion of its output.
-	flushSpaceTimeout, flushSpacePollInterval = 3 * compactionRetryDelay, 10 * time.Millisecond
+	// A compaction waits deletionTimeout for the deletion of replaced files. A blob file rewrite waits longer, because Pebble restarts it at once.
+	deletionTimeout, rewriteSpaceTimeout = 100 * time.Millisecond, time.Second
+	// flushSpaceTimeout covers the failure of a compaction and the deletion of its output.
+	flushSpaceTimeout, spacePollInterval = 3 * time.Second, 5 * time.Millisecond
 	// maxCreditBytes bounds the writes of compactions between two reads of the free space.
 	maxCreditBytes = 256 << 10
 )
@@ -22,6 +23,7 @@ const (
 type DiskSpace interface {
 	IsFull() bool
 	ReadFreeBytes(diskspace.Class) uint64
+	ReadCleanupBytes() uint64
 	TrackDeferredWrites(countBytes func() uint64)
 }
 
@@ -34,33 +36,29 @@ func (c *compactor) readFreeBytes() uint64 {
 	return c.engine.options.Space.ReadFreeBytes(diskspace.Cleanup)
 }
 
-// waitForSpace returns the error that cancels a compaction, unless hasSpace holds now or after a delay.
-func waitForSpace(hasSpace func() bool) error {
-	if hasSpace() {
-		return nil
+// waitForSpace reports whether hasSpace holds within timeout.
+func waitForSpace(timeout time.Duration, hasSpace func() bool) bool {
+	for ; !hasSpace(); timeout -= spacePollInterval {
+		if timeout <= 0 {
+			return false
+		}
+		time.Sleep(spacePollInterval) //nolint:forbidigo // This is a goroutine of Pebble, which the simulator does not schedule.
 	}
-	time.Sleep(compactionRetryDelay) //nolint:forbidigo // This is a goroutine of Pebble, which the simulator does not schedule.
-	if hasSpace() {
-		return nil
-	}
-	return pebble.ErrCancelledCompaction
+	return true
 }
 
-// waitForFlushSpace delays a flush that does not fit beside a compaction's output. That compaction may have taken the space
-// before the memtable was filled, and is cancelled now that the memtable counts as written. A flush itself cannot be refused.
-func (c *compactor) waitForFlushSpace() {
-	for remaining := flushSpaceTimeout; c.hasUnusedOutput.Load() && c.readFreeBytes() <= uint64(c.bufferedBytes.Load()); remaining -= flushSpacePollInterval {
-		if remaining <= 0 {
-			c.hasUnusedOutput.Store(false)
-			return
-		}
-		time.Sleep(flushSpacePollInterval) //nolint:forbidigo // This is a goroutine of Pebble, which the simulator does not schedule.
+// waitForUnusedOutput waits while a compaction's output leaves no space for the memtables. That compaction fails, since they count as written.
+func (c *compactor) waitForUnusedOutput() {
+	if !waitForSpace(flushSpaceTimeout, func() bool { return !c.hasUnusedOutput.Load() || c.readFreeBytes() > uint64(c.bufferedBytes.Load()) }) {
+		c.hasUnusedOutput.Store(false)
 	}
 }
 
 func (c *compactor) finishCompaction(info pebble.CompactionInfo) {
 	if info.Err == nil {
 		c.hasUnusedOutput.Store(false)
+	} else if cancel := c.cancelManual.Load(); cancel != nil && info.Output.Level == 0 && errors.Is(info.Err, diskspace.ErrNoSpace) {
+		(*cancel)(diskspace.ErrNoSpace) // Pebble repeats a compaction within level 0 at once, and starts no manual one meanwhile.
 	}
 }
 
@@ -71,8 +69,9 @@ func (c *compactor) renewCredit(byteCount int64) bool {
 	return restBytes >= 0
 }
 
-// compactionFile cancels a compaction that has run out of space, and Pebble then deletes its output. The size of that is not
-// known in advance. Only a write to a table can fail, because Pebble panics on an error of a blob file.
+// compactionFile fails a compaction that has run out of space, since the size of its output is not known in advance. Pebble deletes that output,
+// and omits those tables from its own compactions for 30 s, so that smaller ones can run. Only a write to a table can fail,
+// because Pebble panics on an error of a blob file.
 type compactionFile struct {
 	*tableFile
 	compactor  *compactor
@@ -83,10 +82,8 @@ type compactionFile struct {
 
 func (f *compactionFile) Write(data []byte) (int, error) {
 	c, byteCount := f.compactor, int64(len(data))
-	if c.creditBytes.Add(-byteCount) < 0 && !f.isBlobFile {
-		if err := waitForSpace(func() bool { return c.renewCredit(byteCount) }); err != nil {
-			return 0, err
-		}
+	if c.creditBytes.Add(-byteCount) < 0 && !f.isBlobFile && !waitForSpace(deletionTimeout, func() bool { return c.renewCredit(byteCount) }) {
+		return 0, diskspace.ErrNoSpace
 	}
 	c.hasUnusedOutput.Store(true)
 	defer func() { f.setBufferedBytes(f.buffer.Buffered()) }()

@@ -1,13 +1,16 @@
 package mvcc
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/internal/base/hlc"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/storage/diskspace"
 )
 
 func TestBlobFileRewritesWaitForFreeSpace(t *testing.T) {
@@ -50,7 +53,7 @@ func TestBlobFileRewritesWaitForFreeSpace(t *testing.T) {
 	}, time.Minute, time.Millisecond, "the rewrites must resume without writes")
 }
 
-func TestCompactionWithoutSpaceIsCancelledAndRepeated(t *testing.T) {
+func TestCompactionWithoutSpaceFailsAndCanBeRepeated(t *testing.T) {
 	t.Parallel()
 	for _, valueBytes := range []int{200, 900} { // The larger values move from the staged tables to blob files.
 		source, space := newFixture(t, Options{ManualFlush: true}), newLimitedSpace(0, true)
@@ -60,11 +63,9 @@ func TestCompactionWithoutSpaceIsCancelledAndRepeated(t *testing.T) {
 		for range 2 {
 			require.NoError(t, f.stageShard(source.exportShard(testShard)).Install(keyspace.FullSpan()))
 		}
-		finished := make(chan error)
-		go func() { finished <- f.db.Compact(t.Context(), []byte{0}, []byte{0xff, 0}, false) }()
-		require.Eventually(t, func() bool { return f.Metrics().Compact.CancelledCount > 0 }, time.Minute, time.Millisecond)
+		require.ErrorIs(t, f.db.Compact(t.Context(), []byte{0}, []byte{0xff, 0}, false), diskspace.ErrNoSpace)
 		space.availableBytes.Store(1 << 30)
-		require.NoError(t, <-finished)
+		require.NoError(t, f.db.Compact(t.Context(), []byte{0}, []byte{0xff, 0}, false))
 		require.NoError(t, f.Flush())
 		require.Equal(t, source.computeChecksum(hlc.Max), f.computeChecksum(hlc.Max))
 	}
@@ -72,18 +73,27 @@ func TestCompactionWithoutSpaceIsCancelledAndRepeated(t *testing.T) {
 
 func TestFlushWaitsForTheSpaceOfACompactionsOutput(t *testing.T) {
 	t.Parallel()
-	load, _, capacityBytes, isExhausted := writePendingSmallValues(t)
-	require.Eventually(t, func() bool {
-		bufferedBytes := uint64(load.compactor.bufferedBytes.Load())
-		return bufferedBytes > 0 && load.compactor.readFreeBytes() < bufferedBytes+16<<10
-	}, time.Minute, time.Millisecond, "no compaction has taken the free space")
+	space := newLimitedSpace(1<<30, false)
+	load := newLimitedLoad(t, space)
+	load.deleteShare(500)
+	load.db.TestOnlyWaitForCleaning()
+	capacityBytes := load.measureFileBytes() + 1<<20
+	var isExhausted atomic.Bool
+	space.reserveBytes.Store(2 << 20)
+	space.update = func() { space.availableBytes.Store(uint64(max(capacityBytes-load.measureFileBytes(), 0))) }
+	load.interceptFiles(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpRemove {
+			time.Sleep(flushSpaceTimeout / 16)
+		}
+		isExhausted.CompareAndSwap(false, operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && load.measureFileBytes() > capacityBytes)
+		return nil
+	})
+	require.ErrorIs(t, load.db.Compact(t.Context(), []byte{0}, []byte{0xff, 0}, false), diskspace.ErrNoSpace)
 	load.write(func(batch *Batch) {
 		for number := 1; number <= 1600; number++ {
 			load.putVersion(batch, number, false)
 		}
 	})
-	cancelledCount := load.Metrics().Compact.CancelledCount
 	require.NoError(t, load.Flush())
-	require.Eventually(t, func() bool { return load.Metrics().Compact.CancelledCount > cancelledCount }, time.Minute, time.Millisecond)
 	require.False(t, isExhausted.Load(), "the files exceeded the capacity of %d bytes", capacityBytes)
 }

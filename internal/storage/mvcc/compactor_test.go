@@ -15,7 +15,6 @@ import (
 	"github.com/driftproof/driftproof/internal/base/hlc"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/storage/diskspace"
-	"github.com/driftproof/driftproof/internal/testing/knownissue"
 )
 
 // The reserve is at most a quarter of the volume, so a full disk has at most a third of its data's size free.
@@ -87,6 +86,10 @@ func (l *limitedSpace) ReadFreeBytes(class diskspace.Class) uint64 {
 	return freeBytes - min(freeBytes, l.countDeferredBytes.Load().(func() uint64)())
 }
 
+func (l *limitedSpace) ReadCleanupBytes() uint64 {
+	return diskspace.Usage{TotalBytes: 4 * l.reserveBytes.Load()}.GetCleanupBytes()
+}
+
 func (l *limitedSpace) TrackDeferredWrites(countBytes func() uint64) {
 	l.countDeferredBytes.Store(countBytes)
 }
@@ -119,7 +122,7 @@ func (l *overwriteLoad) deleteShare(divisor int) {
 
 func TestNewTablesEndAtPartitionsOfTheFreeSpace(t *testing.T) {
 	t.Parallel()
-	space := newLimitedSpace(compactionDivisor*minPartitionBytes, false)
+	space := newLimitedSpace(4<<20, false)
 	load := newLimitedLoad(t, space)
 	require.NoError(t, load.ReclaimSpace(t.Context()))
 	_, concurrency := load.compactor.getConcurrency()
@@ -164,15 +167,29 @@ func TestInclusiveEndIsAValidKeyAboveAllLowerKeys(t *testing.T) {
 
 func TestCompactionWaitsForFreeSpace(t *testing.T) {
 	t.Parallel()
-	space := newLimitedSpace(0, true)
+	space := newLimitedSpace(1<<30, true)
 	load := newLimitedLoad(t, space)
 	initialBytes := load.measureFileBytes()
 	load.deleteShare(2)
-	compactionCount := load.Metrics().Compact.Count
+	space.availableBytes.Store(0)
+	tableBytes := load.Metrics().Table.Local.LiveSize
 	require.NoError(t, load.ReclaimSpace(t.Context()))
-	require.Equal(t, compactionCount, load.Metrics().Compact.Count)
+	require.Equal(t, tableBytes, load.Metrics().Table.Local.LiveSize)
 	space.availableBytes.Store(1 << 30)
 	load.reclaimUntil(initialBytes * 3 / 4)
+}
+
+func TestSweepWaitsWhileItsGarbageCannotBeCompacted(t *testing.T) {
+	t.Parallel()
+	space := newLimitedSpace(1<<30, true)
+	load := newLimitedLoad(t, space)
+	load.deleteShare(2)
+	load.write(func(batch *Batch) { load.putVersion(batch, 1, true) })
+	space.availableBytes.Store(0)
+	_, err := load.PlanSweep(testShard, keyspace.FullSpan(), hlc.Max, nil)
+	require.ErrorIs(t, err, diskspace.ErrNoSpace)
+	space.availableBytes.Store(1 << 30)
+	require.Positive(t, load.sweepAll(testShard, keyspace.FullSpan(), hlc.Max))
 }
 
 func TestFullDiskFreesTablesThatWereWrittenWithMoreSpace(t *testing.T) {
@@ -185,9 +202,10 @@ func TestFullDiskFreesTablesThatWereWrittenWithMoreSpace(t *testing.T) {
 	// A copy of that table fits, but would leave less than a quarter of the reserve.
 	space.availableBytes.Store(largest.byteCount * 3 / 2)
 	space.reserveBytes.Store(3 * largest.byteCount)
-	hasSpace, err := load.compactor.hasSpaceToCompact(largest.keyRange)
-	require.NoError(t, err)
-	require.True(t, hasSpace, "no compaction can free the garbage of that table")
+	initialBytes := load.Metrics().Table.Local.LiveSize
+	load.deleteShare(20)
+	require.NoError(t, load.ReclaimSpace(t.Context()))
+	require.Less(t, load.Metrics().Table.Local.LiveSize, initialBytes*97/100, "no compaction has freed the garbage of that table")
 }
 
 func TestFullDiskCompactsASmallShareOfGarbage(t *testing.T) {
@@ -212,14 +230,6 @@ func TestCompactionFreesSpaceBelowTheFloorOfReplication(t *testing.T) {
 	load.deleteShare(20)
 	require.NoError(t, load.ReclaimSpace(t.Context()))
 	require.Less(t, load.Metrics().Table.Local.LiveSize, initialBytes*97/100)
-}
-
-func TestCompactionInputIncludesTablesBelowAWideTable(t *testing.T) {
-	t.Parallel()
-	makeRange := func(start, end string) keyRange { return keyRange{[]byte(start), []byte(end)} }
-	tables := []tableExtent{{makeRange("a", "b"), 6, 10}, {makeRange("b", "c"), 5, 1}, {makeRange("c", "d"), 6, 100}, {makeRange("e", "f"), 6, 1000}}
-	require.EqualValues(t, 111, sumExpandedInputBytes(tables, makeRange("a", "b")))
-	require.EqualValues(t, 1000, sumExpandedInputBytes(tables, makeRange("e", "f")))
 }
 
 func TestCleanerStartsNoCopyThatExceedsTheFreeSpace(t *testing.T) {
@@ -302,6 +312,6 @@ func TestSweepFreesADiskThatSmallValuesHaveFilled(t *testing.T) {
 		require.True(t, time.Now().Before(deadline), "no compaction has ended")
 		require.NoError(t, f.ReclaimSpace(t.Context()))
 	}
-	require.True(knownissue.ExpectFailure(t), isFreed() && !isExhausted.Load(),
+	require.True(t, isFreed() && !isExhausted.Load(),
 		"the tables have %d of %d bytes, and isExhausted is %t", f.Metrics().Table.Local.LiveSize, capacityBytes, isExhausted.Load())
 }

@@ -11,6 +11,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/driftproof/driftproof/internal/storage/diskspace"
 )
 
 // monitoredFS fails the engine at the first disk error, with the file's name (S6). Pebble reports the errors of its
@@ -27,8 +29,8 @@ func (m monitoredFS) reportError(operation, path string, err error) error {
 	switch {
 	case err == nil, errors.Is(err, io.EOF), errors.Is(err, fs.ErrNotExist), errors.Is(err, syscall.EMFILE), errors.Is(err, syscall.ENFILE):
 		return err
-	case errors.Is(err, pebble.ErrCancelledCompaction):
-		return err // It is from waitForSpace.
+	case errors.Is(err, pebble.ErrCancelledCompaction), errors.Is(err, diskspace.ErrNoSpace):
+		return err // It is from tableFS, before the disk is exhausted.
 	case errors.Is(err, syscall.ENOSPC) && strings.HasPrefix(path, m.engine.staging.directory):
 		return err // The import fails, and frees its space.
 	}

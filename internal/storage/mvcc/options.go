@@ -113,7 +113,7 @@ func (e *Engine) makePebbleOptions() *pebble.Options {
 			FlushBegin: func(pebble.FlushInfo) {
 				e.reclaimer.unflushedBytes.Store(0)
 				e.separated.unflushedBytes.Store(0)
-				e.compactor.isFlushStarting.Store(true)
+				e.compactor.isFlushStarting.Store(!e.isOpening.Load())
 				e.pendingWork.flushing.Store(e.pendingWork.committed.Load())
 			},
 			FlushEnd:             func(pebble.FlushInfo) { e.pendingWork.flushed.Store(e.pendingWork.flushing.Load()) },
@@ -121,7 +121,7 @@ func (e *Engine) makePebbleOptions() *pebble.Options {
 			ManifestCreated:      e.manifests.activateManifest,
 			BlobFileRewriteBegin: e.rewrites.beginRewrite,
 			BlobFileRewriteEnd:   e.rewrites.finishRewrite,
-			BackgroundError:      func(err error) { _ = e.fail(err) },
+			BackgroundError:      func(err error) { _ = e.fail(ignoreNoSpace(err)) },
 			DataCorruption:       func(info pebble.DataCorruptionInfo) { _ = e.fail(fmt.Errorf("file %s: %w", info.Path, info.Details)) },
 		},
 	}
@@ -147,6 +147,7 @@ func (e *Engine) makePebbleOptions() *pebble.Options {
 		options.Experimental.FileCacheShards = 1
 	}
 	options.EnsureDefaults()
+	e.compactor.limitTableSizes(options)
 	return options
 }
 

@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -23,6 +24,8 @@ const (
 	idleWriteBytes = 64 << 10
 	// minReclaimBytes is the least garbage that justifies a flush or a compaction.
 	minReclaimBytes = 256 << 10
+	// minEarlyFlushBytes is the least content of the memtables that justifies a flush on a disk that is short of space.
+	minEarlyFlushBytes = 1 << 20
 	// minBusyCompactionBytes is the least garbage that justifies a compaction of all keys on a busy node.
 	minBusyCompactionBytes = 64 << 20
 )
@@ -104,10 +107,20 @@ func (r *reclaimer) recordRemovedSpan(span keyspace.Span) (uint64, error) {
 // On a busy node, writes drive Pebble's flushes and compactions, and ReclaimSpace acts only on
 // deletions that cover much of the disk space, and on purged tenants. On an idle node or a full disk it compacts the spans with garbage.
 func (e *Engine) ReclaimSpace(ctx context.Context) error {
-	if err := e.reclaimer.reclaimSpace(ctx); !errors.Is(err, diskspace.ErrNoSpace) {
-		return err
+	return ignoreNoSpace(e.reclaimer.reclaimSpace(ctx))
+}
+
+// makeRoomForSweep compacts the swept garbage once only the space for cleanup is left, which further tombstones would take.
+// It returns diskspace.ErrNoSpace if that space is gone too.
+func (r *reclaimer) makeRoomForSweep() error {
+	if r.engine.options.Space.ReadFreeBytes(diskspace.Quorum) > 0 {
+		return nil
 	}
-	return nil // A later call tries again.
+	err := r.compactGarbage(context.Background())
+	if r.engine.compactor.waitForUnusedOutput(); r.engine.compactor.readFreeBytes() > 0 {
+		return ignoreNoSpace(err)
+	}
+	return err
 }
 
 func (r *reclaimer) reclaimSpace(ctx context.Context) error {
@@ -121,7 +134,7 @@ func (r *reclaimer) reclaimSpace(ctx context.Context) error {
 	metrics := r.engine.db.Metrics()
 	diskBytes := metrics.Table.Local.LiveSize + metrics.BlobFiles.LiveSize
 	// The memtables count as taken space at their full size, so a flush of compressible data can end a pause.
-	isShortOfSpace := r.engine.pendingWork.countUnflushedBytes() >= minPartitionBytes && r.engine.options.Space.ReadFreeBytes(diskspace.Replication) == 0
+	isShortOfSpace := r.engine.pendingWork.countUnflushedBytes() >= minEarlyFlushBytes && r.engine.options.Space.ReadFreeBytes(diskspace.Replication) == 0
 	if r.needsFlush.Swap(false) || isShortOfSpace || r.isReclaimable(r.unflushedBytes.Load(), diskBytes+uint64(r.engine.valueFiles.Size())) {
 		if err := r.engine.Flush(); err != nil {
 			return err
@@ -178,7 +191,7 @@ func estimateGarbage(metrics *pebble.Metrics, diskBytes uint64) uint64 {
 }
 
 // compactGarbage compacts the spans with enough garbage, until writes resume.
-func (r *reclaimer) compactGarbage(ctx context.Context) error {
+func (r *reclaimer) compactGarbage(ctx context.Context) (result error) {
 	hasCompacted := false
 	for _, garbage := range r.listSpans() {
 		if !r.isThorough() {
@@ -197,6 +210,7 @@ func (r *reclaimer) compactGarbage(ctx context.Context) error {
 		r.removeSpan(garbage.span)
 		if err := r.engine.compactor.compactRanges(ctx, makeDataRanges(garbage.span)...); errors.Is(err, diskspace.ErrNoSpace) {
 			r.addGarbage(garbage.span, garbage.byteCount)
+			result = err
 		} else if err != nil {
 			return err
 		}
@@ -205,7 +219,7 @@ func (r *reclaimer) compactGarbage(ctx context.Context) error {
 	if !hasCompacted {
 		return nil
 	}
-	return r.engine.compactor.compactRanges(ctx, makeTagRange(tagGarbage))
+	return cmp.Or(r.engine.compactor.compactRanges(ctx, makeTagRange(tagGarbage)), result)
 }
 
 func (r *reclaimer) listSpans() []garbageSpan {

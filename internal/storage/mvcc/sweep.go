@@ -50,7 +50,8 @@ type Sweep struct {
 }
 
 // PlanSweep reads the next bounded step of shard's sweep at watermark, and changes nothing. It
-// deletes only keys in span. holds are the shard's Holds at that watermark. It returns nil if no step is left.
+// deletes only keys in span. holds are the shard's Holds at that watermark. It returns nil if no step is left,
+// and diskspace.ErrNoSpace if the step must wait for free space.
 func (e *Engine) PlanSweep(shard keyspace.ShardID, span keyspace.Span, watermark hlc.Timestamp, holds Holds) (*Sweep, error) {
 	index := e.garbage.find(shard)
 	if index == nil {
@@ -59,6 +60,9 @@ func (e *Engine) PlanSweep(shard keyspace.ShardID, span keyspace.Span, watermark
 	head, tail := index.head.Load(), index.closeRecords()
 	if head >= tail {
 		return nil, nil
+	}
+	if err := e.reclaimer.makeRoomForSweep(); err != nil {
+		return nil, err
 	}
 	s := &Sweep{engine: e, shard: shard, span: cloneSpan(span), holds: holds, index: index, head: head, newHead: head}
 	records := keyRange{makeRecordKey(shard, head), makeRecordKey(shard, tail)}

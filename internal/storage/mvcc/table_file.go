@@ -5,6 +5,7 @@ import (
 	"errors"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -20,13 +21,15 @@ type tableFS struct {
 }
 
 func (fs *tableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if category == rewriteCategory { // The free space already excludes this rewrite's input size.
-		if err := waitForSpace(func() bool { return fs.compactor.readFreeBytes() > 0 }); err != nil {
-			return nil, err
-		}
+	// The free space already excludes this rewrite's input size.
+	if category == rewriteCategory && !waitForSpace(rewriteSpaceTimeout, func() bool { return fs.compactor.readFreeBytes() > 0 }) {
+		return nil, pebble.ErrCancelledCompaction
 	}
 	if category == flushCategory && fs.compactor.isFlushStarting.Swap(false) {
-		fs.compactor.waitForFlushSpace()
+		fs.compactor.waitForUnusedOutput() // A flush cannot be refused.
+		if err := fs.compactor.updateLimits(); err != nil {
+			return nil, err
+		}
 	}
 	file, err := fs.FS.Create(name, category)
 	if err != nil || !isTableOrBlobFile(name) {
