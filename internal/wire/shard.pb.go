@@ -368,8 +368,10 @@ type ShardState struct {
 	MemberRuns []*ObservedSync `protobuf:"bytes,12,rep,name=member_runs,json=memberRuns,proto3" json:"member_runs,omitempty"`
 	// The SafePoint.version that the watermark and the holds come from.
 	SafePointVersion uint64 `protobuf:"varint,20,opt,name=safe_point_version,json=safePointVersion,proto3" json:"safe_point_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The key groups that have half of their limit or more (A3), from cluster version 4 on.
+	LargeGroups   []*GroupSize `protobuf:"bytes,45,rep,name=large_groups,json=largeGroups,proto3" json:"large_groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardState) Reset() {
@@ -479,6 +481,67 @@ func (x *ShardState) GetSafePointVersion() uint64 {
 	return 0
 }
 
+func (x *ShardState) GetLargeGroups() []*GroupSize {
+	if x != nil {
+		return x.LargeGroups
+	}
+	return nil
+}
+
+// GroupSize is the size of a key group, as its limit counts it.
+type GroupSize struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The group's first key, with the tenant's prefix.
+	Start         []byte `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	ByteCount     int64  `protobuf:"varint,2,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupSize) Reset() {
+	*x = GroupSize{}
+	mi := &file_internal_wire_shard_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupSize) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupSize) ProtoMessage() {}
+
+func (x *GroupSize) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_shard_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupSize.ProtoReflect.Descriptor instead.
+func (*GroupSize) Descriptor() ([]byte, []int) {
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *GroupSize) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *GroupSize) GetByteCount() int64 {
+	if x != nil {
+		return x.ByteCount
+	}
+	return 0
+}
+
 // Hold is the tenant and the timestamp of one or more snapshots.
 type Hold struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -490,7 +553,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_internal_wire_shard_proto_msgTypes[3]
+	mi := &file_internal_wire_shard_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -502,7 +565,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_shard_proto_msgTypes[3]
+	mi := &file_internal_wire_shard_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -515,7 +578,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_internal_wire_shard_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Hold) GetTenantId() uint64 {
@@ -544,7 +607,7 @@ type HoldChange struct {
 
 func (x *HoldChange) Reset() {
 	*x = HoldChange{}
-	mi := &file_internal_wire_shard_proto_msgTypes[4]
+	mi := &file_internal_wire_shard_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -556,7 +619,7 @@ func (x *HoldChange) String() string {
 func (*HoldChange) ProtoMessage() {}
 
 func (x *HoldChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_shard_proto_msgTypes[4]
+	mi := &file_internal_wire_shard_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -569,7 +632,7 @@ func (x *HoldChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldChange.ProtoReflect.Descriptor instead.
 func (*HoldChange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_shard_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *HoldChange) GetSafePointVersion() uint64 {
@@ -606,7 +669,7 @@ type Lineages struct {
 
 func (x *Lineages) Reset() {
 	*x = Lineages{}
-	mi := &file_internal_wire_shard_proto_msgTypes[5]
+	mi := &file_internal_wire_shard_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -618,7 +681,7 @@ func (x *Lineages) String() string {
 func (*Lineages) ProtoMessage() {}
 
 func (x *Lineages) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_shard_proto_msgTypes[5]
+	mi := &file_internal_wire_shard_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -631,7 +694,7 @@ func (x *Lineages) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineages.ProtoReflect.Descriptor instead.
 func (*Lineages) Descriptor() ([]byte, []int) {
-	return file_internal_wire_shard_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Lineages) GetOpenId() uint64 {
@@ -660,7 +723,7 @@ type EndedLineage struct {
 
 func (x *EndedLineage) Reset() {
 	*x = EndedLineage{}
-	mi := &file_internal_wire_shard_proto_msgTypes[6]
+	mi := &file_internal_wire_shard_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -672,7 +735,7 @@ func (x *EndedLineage) String() string {
 func (*EndedLineage) ProtoMessage() {}
 
 func (x *EndedLineage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_shard_proto_msgTypes[6]
+	mi := &file_internal_wire_shard_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -685,7 +748,7 @@ func (x *EndedLineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedLineage.ProtoReflect.Descriptor instead.
 func (*EndedLineage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_shard_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *EndedLineage) GetId() uint64 {
@@ -720,7 +783,7 @@ type EntryID struct {
 
 func (x *EntryID) Reset() {
 	*x = EntryID{}
-	mi := &file_internal_wire_shard_proto_msgTypes[7]
+	mi := &file_internal_wire_shard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -732,7 +795,7 @@ func (x *EntryID) String() string {
 func (*EntryID) ProtoMessage() {}
 
 func (x *EntryID) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_shard_proto_msgTypes[7]
+	mi := &file_internal_wire_shard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -745,7 +808,7 @@ func (x *EntryID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryID.ProtoReflect.Descriptor instead.
 func (*EntryID) Descriptor() ([]byte, []int) {
-	return file_internal_wire_shard_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *EntryID) GetIndex() uint64 {
@@ -774,7 +837,7 @@ type Merge struct {
 
 func (x *Merge) Reset() {
 	*x = Merge{}
-	mi := &file_internal_wire_shard_proto_msgTypes[8]
+	mi := &file_internal_wire_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -786,7 +849,7 @@ func (x *Merge) String() string {
 func (*Merge) ProtoMessage() {}
 
 func (x *Merge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_shard_proto_msgTypes[8]
+	mi := &file_internal_wire_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -799,7 +862,7 @@ func (x *Merge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Merge.ProtoReflect.Descriptor instead.
 func (*Merge) Descriptor() ([]byte, []int) {
-	return file_internal_wire_shard_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Merge) GetPhase() MergePhase {
@@ -836,7 +899,7 @@ type SplitMerge struct {
 
 func (x *SplitMerge) Reset() {
 	*x = SplitMerge{}
-	mi := &file_internal_wire_shard_proto_msgTypes[9]
+	mi := &file_internal_wire_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -848,7 +911,7 @@ func (x *SplitMerge) String() string {
 func (*SplitMerge) ProtoMessage() {}
 
 func (x *SplitMerge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_shard_proto_msgTypes[9]
+	mi := &file_internal_wire_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -861,7 +924,7 @@ func (x *SplitMerge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitMerge.ProtoReflect.Descriptor instead.
 func (*SplitMerge) Descriptor() ([]byte, []int) {
-	return file_internal_wire_shard_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SplitMerge) GetShard() *Descriptor {
@@ -929,7 +992,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_internal_wire_shard_proto_msgTypes[10]
+	mi := &file_internal_wire_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -941,7 +1004,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_shard_proto_msgTypes[10]
+	mi := &file_internal_wire_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -954,7 +1017,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_internal_wire_shard_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Fence) GetTenantId() uint64 {
@@ -1005,7 +1068,7 @@ type Mutation struct {
 
 func (x *Mutation) Reset() {
 	*x = Mutation{}
-	mi := &file_internal_wire_shard_proto_msgTypes[11]
+	mi := &file_internal_wire_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1017,7 +1080,7 @@ func (x *Mutation) String() string {
 func (*Mutation) ProtoMessage() {}
 
 func (x *Mutation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_shard_proto_msgTypes[11]
+	mi := &file_internal_wire_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1030,7 +1093,7 @@ func (x *Mutation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mutation.ProtoReflect.Descriptor instead.
 func (*Mutation) Descriptor() ([]byte, []int) {
-	return file_internal_wire_shard_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Mutation) GetKind() MutationKind {
@@ -1121,14 +1184,16 @@ type Command struct {
 	// With the promotion of a learner: updates ShardState.member_runs.
 	MemberRuns []*ObservedSync `protobuf:"bytes,12,rep,name=member_runs,json=memberRuns,proto3" json:"member_runs,omitempty"`
 	// If not 0, the entry starts this lineage.
-	LineageId     uint64 `protobuf:"fixed64,40,opt,name=lineage_id,json=lineageId,proto3" json:"lineage_id,omitempty"`
+	LineageId uint64 `protobuf:"fixed64,40,opt,name=lineage_id,json=lineageId,proto3" json:"lineage_id,omitempty"`
+	// Updates ShardState.large_groups.
+	GroupSizes    []*GroupSize `protobuf:"bytes,45,rep,name=group_sizes,json=groupSizes,proto3" json:"group_sizes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_wire_shard_proto_msgTypes[12]
+	mi := &file_internal_wire_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1140,7 +1205,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_shard_proto_msgTypes[12]
+	mi := &file_internal_wire_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1153,7 +1218,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_wire_shard_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Command) GetSequence() uint64 {
@@ -1247,6 +1312,13 @@ func (x *Command) GetLineageId() uint64 {
 	return 0
 }
 
+func (x *Command) GetGroupSizes() []*GroupSize {
+	if x != nil {
+		return x.GroupSizes
+	}
+	return nil
+}
+
 var File_internal_wire_shard_proto protoreflect.FileDescriptor
 
 const file_internal_wire_shard_proto_rawDesc = "" +
@@ -1267,7 +1339,7 @@ const file_internal_wire_shard_proto_rawDesc = "" +
 	"\tstart_key\x18\x03 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x04 \x01(\fR\x06endKey\x12;\n" +
 	"\breplicas\x18\x05 \x03(\v2\x1f.driftproof.internal.v1.ReplicaR\breplicas\x12&\n" +
-	"\x0fnext_replica_id\x18\x06 \x01(\x04R\rnextReplicaId\"\x90\x04\n" +
+	"\x0fnext_replica_id\x18\x06 \x01(\x04R\rnextReplicaId\"\xd6\x04\n" +
 	"\n" +
 	"ShardState\x128\n" +
 	"\x05shard\x18\x01 \x01(\v2\".driftproof.internal.v1.DescriptorR\x05shard\x12#\n" +
@@ -1282,7 +1354,12 @@ const file_internal_wire_shard_proto_rawDesc = "" +
 	" \x01(\x04R\x0fsplitOffShardId\x12E\n" +
 	"\vmember_runs\x18\f \x03(\v2$.driftproof.internal.v1.ObservedSyncR\n" +
 	"memberRuns\x12,\n" +
-	"\x12safe_point_version\x18\x14 \x01(\x04R\x10safePointVersionJ\x04\b\x05\x10\x06J\x04\b\v\x10\f\"A\n" +
+	"\x12safe_point_version\x18\x14 \x01(\x04R\x10safePointVersion\x12D\n" +
+	"\flarge_groups\x18- \x03(\v2!.driftproof.internal.v1.GroupSizeR\vlargeGroupsJ\x04\b\x05\x10\x06J\x04\b\v\x10\f\"@\n" +
+	"\tGroupSize\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12\x1d\n" +
+	"\n" +
+	"byte_count\x18\x02 \x01(\x03R\tbyteCount\"A\n" +
 	"\x04Hold\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\"\xa8\x01\n" +
@@ -1330,7 +1407,7 @@ const file_internal_wire_shard_proto_rawDesc = "" +
 	"request_id\x18\x06 \x01(\fR\trequestId\x12!\n" +
 	"\frecord_retry\x18\a \x01(\bR\vrecordRetry\x123\n" +
 	"\x15continues_transaction\x18\b \x01(\bR\x14continuesTransaction\x12!\n" +
-	"\fcontent_hash\x18\t \x01(\x06R\vcontentHash\"\x92\x05\n" +
+	"\fcontent_hash\x18\t \x01(\x06R\vcontentHash\"\xd6\x05\n" +
 	"\aCommand\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12>\n" +
 	"\tmutations\x18\x02 \x03(\v2 .driftproof.internal.v1.MutationR\tmutations\x122\n" +
@@ -1351,7 +1428,9 @@ const file_internal_wire_shard_proto_rawDesc = "" +
 	"\vmember_runs\x18\f \x03(\v2$.driftproof.internal.v1.ObservedSyncR\n" +
 	"memberRuns\x12\x1d\n" +
 	"\n" +
-	"lineage_id\x18( \x01(\x06R\tlineageIdJ\x04\b\x05\x10\x06*b\n" +
+	"lineage_id\x18( \x01(\x06R\tlineageId\x12B\n" +
+	"\vgroup_sizes\x18- \x03(\v2!.driftproof.internal.v1.GroupSizeR\n" +
+	"groupSizesJ\x04\b\x05\x10\x06*b\n" +
 	"\x04Role\x12\x0e\n" +
 	"\n" +
 	"ROLE_VOTER\x10\x00\x12\x10\n" +
@@ -1383,7 +1462,7 @@ func file_internal_wire_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_wire_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_wire_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_wire_shard_proto_goTypes = []any{
 	(Role)(0),            // 0: driftproof.internal.v1.Role
 	(MergePhase)(0),      // 1: driftproof.internal.v1.MergePhase
@@ -1391,49 +1470,52 @@ var file_internal_wire_shard_proto_goTypes = []any{
 	(*Replica)(nil),      // 3: driftproof.internal.v1.Replica
 	(*Descriptor)(nil),   // 4: driftproof.internal.v1.Descriptor
 	(*ShardState)(nil),   // 5: driftproof.internal.v1.ShardState
-	(*Hold)(nil),         // 6: driftproof.internal.v1.Hold
-	(*HoldChange)(nil),   // 7: driftproof.internal.v1.HoldChange
-	(*Lineages)(nil),     // 8: driftproof.internal.v1.Lineages
-	(*EndedLineage)(nil), // 9: driftproof.internal.v1.EndedLineage
-	(*EntryID)(nil),      // 10: driftproof.internal.v1.EntryID
-	(*Merge)(nil),        // 11: driftproof.internal.v1.Merge
-	(*SplitMerge)(nil),   // 12: driftproof.internal.v1.SplitMerge
-	(*Fence)(nil),        // 13: driftproof.internal.v1.Fence
-	(*Mutation)(nil),     // 14: driftproof.internal.v1.Mutation
-	(*Command)(nil),      // 15: driftproof.internal.v1.Command
-	(*ObservedSync)(nil), // 16: driftproof.internal.v1.ObservedSync
+	(*GroupSize)(nil),    // 6: driftproof.internal.v1.GroupSize
+	(*Hold)(nil),         // 7: driftproof.internal.v1.Hold
+	(*HoldChange)(nil),   // 8: driftproof.internal.v1.HoldChange
+	(*Lineages)(nil),     // 9: driftproof.internal.v1.Lineages
+	(*EndedLineage)(nil), // 10: driftproof.internal.v1.EndedLineage
+	(*EntryID)(nil),      // 11: driftproof.internal.v1.EntryID
+	(*Merge)(nil),        // 12: driftproof.internal.v1.Merge
+	(*SplitMerge)(nil),   // 13: driftproof.internal.v1.SplitMerge
+	(*Fence)(nil),        // 14: driftproof.internal.v1.Fence
+	(*Mutation)(nil),     // 15: driftproof.internal.v1.Mutation
+	(*Command)(nil),      // 16: driftproof.internal.v1.Command
+	(*ObservedSync)(nil), // 17: driftproof.internal.v1.ObservedSync
 }
 var file_internal_wire_shard_proto_depIdxs = []int32{
 	0,  // 0: driftproof.internal.v1.Replica.role:type_name -> driftproof.internal.v1.Role
 	3,  // 1: driftproof.internal.v1.Descriptor.replicas:type_name -> driftproof.internal.v1.Replica
 	4,  // 2: driftproof.internal.v1.ShardState.shard:type_name -> driftproof.internal.v1.Descriptor
-	11, // 3: driftproof.internal.v1.ShardState.merge:type_name -> driftproof.internal.v1.Merge
-	10, // 4: driftproof.internal.v1.ShardState.splits:type_name -> driftproof.internal.v1.EntryID
-	16, // 5: driftproof.internal.v1.ShardState.member_runs:type_name -> driftproof.internal.v1.ObservedSync
-	6,  // 6: driftproof.internal.v1.HoldChange.added:type_name -> driftproof.internal.v1.Hold
-	6,  // 7: driftproof.internal.v1.HoldChange.released:type_name -> driftproof.internal.v1.Hold
-	9,  // 8: driftproof.internal.v1.Lineages.ended:type_name -> driftproof.internal.v1.EndedLineage
-	1,  // 9: driftproof.internal.v1.Merge.phase:type_name -> driftproof.internal.v1.MergePhase
-	4,  // 10: driftproof.internal.v1.Merge.partner:type_name -> driftproof.internal.v1.Descriptor
-	4,  // 11: driftproof.internal.v1.SplitMerge.shard:type_name -> driftproof.internal.v1.Descriptor
-	11, // 12: driftproof.internal.v1.SplitMerge.merge:type_name -> driftproof.internal.v1.Merge
-	4,  // 13: driftproof.internal.v1.SplitMerge.created:type_name -> driftproof.internal.v1.Descriptor
-	5,  // 14: driftproof.internal.v1.SplitMerge.absorbed:type_name -> driftproof.internal.v1.ShardState
-	13, // 15: driftproof.internal.v1.SplitMerge.absorbed_fences:type_name -> driftproof.internal.v1.Fence
-	6,  // 16: driftproof.internal.v1.SplitMerge.absorbed_holds:type_name -> driftproof.internal.v1.Hold
-	8,  // 17: driftproof.internal.v1.SplitMerge.absorbed_lineages:type_name -> driftproof.internal.v1.Lineages
-	2,  // 18: driftproof.internal.v1.Mutation.kind:type_name -> driftproof.internal.v1.MutationKind
-	14, // 19: driftproof.internal.v1.Command.mutations:type_name -> driftproof.internal.v1.Mutation
-	13, // 20: driftproof.internal.v1.Command.fence:type_name -> driftproof.internal.v1.Fence
-	7,  // 21: driftproof.internal.v1.Command.hold_change:type_name -> driftproof.internal.v1.HoldChange
-	4,  // 22: driftproof.internal.v1.Command.new_descriptor:type_name -> driftproof.internal.v1.Descriptor
-	12, // 23: driftproof.internal.v1.Command.split_merge:type_name -> driftproof.internal.v1.SplitMerge
-	16, // 24: driftproof.internal.v1.Command.member_runs:type_name -> driftproof.internal.v1.ObservedSync
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	12, // 3: driftproof.internal.v1.ShardState.merge:type_name -> driftproof.internal.v1.Merge
+	11, // 4: driftproof.internal.v1.ShardState.splits:type_name -> driftproof.internal.v1.EntryID
+	17, // 5: driftproof.internal.v1.ShardState.member_runs:type_name -> driftproof.internal.v1.ObservedSync
+	6,  // 6: driftproof.internal.v1.ShardState.large_groups:type_name -> driftproof.internal.v1.GroupSize
+	7,  // 7: driftproof.internal.v1.HoldChange.added:type_name -> driftproof.internal.v1.Hold
+	7,  // 8: driftproof.internal.v1.HoldChange.released:type_name -> driftproof.internal.v1.Hold
+	10, // 9: driftproof.internal.v1.Lineages.ended:type_name -> driftproof.internal.v1.EndedLineage
+	1,  // 10: driftproof.internal.v1.Merge.phase:type_name -> driftproof.internal.v1.MergePhase
+	4,  // 11: driftproof.internal.v1.Merge.partner:type_name -> driftproof.internal.v1.Descriptor
+	4,  // 12: driftproof.internal.v1.SplitMerge.shard:type_name -> driftproof.internal.v1.Descriptor
+	12, // 13: driftproof.internal.v1.SplitMerge.merge:type_name -> driftproof.internal.v1.Merge
+	4,  // 14: driftproof.internal.v1.SplitMerge.created:type_name -> driftproof.internal.v1.Descriptor
+	5,  // 15: driftproof.internal.v1.SplitMerge.absorbed:type_name -> driftproof.internal.v1.ShardState
+	14, // 16: driftproof.internal.v1.SplitMerge.absorbed_fences:type_name -> driftproof.internal.v1.Fence
+	7,  // 17: driftproof.internal.v1.SplitMerge.absorbed_holds:type_name -> driftproof.internal.v1.Hold
+	9,  // 18: driftproof.internal.v1.SplitMerge.absorbed_lineages:type_name -> driftproof.internal.v1.Lineages
+	2,  // 19: driftproof.internal.v1.Mutation.kind:type_name -> driftproof.internal.v1.MutationKind
+	15, // 20: driftproof.internal.v1.Command.mutations:type_name -> driftproof.internal.v1.Mutation
+	14, // 21: driftproof.internal.v1.Command.fence:type_name -> driftproof.internal.v1.Fence
+	8,  // 22: driftproof.internal.v1.Command.hold_change:type_name -> driftproof.internal.v1.HoldChange
+	4,  // 23: driftproof.internal.v1.Command.new_descriptor:type_name -> driftproof.internal.v1.Descriptor
+	13, // 24: driftproof.internal.v1.Command.split_merge:type_name -> driftproof.internal.v1.SplitMerge
+	17, // 25: driftproof.internal.v1.Command.member_runs:type_name -> driftproof.internal.v1.ObservedSync
+	6,  // 26: driftproof.internal.v1.Command.group_sizes:type_name -> driftproof.internal.v1.GroupSize
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_shard_proto_init() }
@@ -1448,7 +1530,7 @@ func file_internal_wire_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_shard_proto_rawDesc), len(file_internal_wire_shard_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

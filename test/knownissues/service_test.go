@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/client"
-	"github.com/driftproof/driftproof/internal/testing/knownissue"
 	"github.com/driftproof/driftproof/internal/tools/localcluster"
 	"github.com/driftproof/driftproof/internal/tools/localcluster/clustertest"
 	"github.com/driftproof/driftproof/test/harness"
@@ -60,5 +59,5 @@ func TestKeyGroupStaysWithinItsSizeLimit(t *testing.T) {
 		}
 		require.NoError(t, err)
 	}
-	require.LessOrEqual(knownissue.ExpectFailure(t), storedBytes, limitBytes)
+	require.LessOrEqual(t, storedBytes, limitBytes)
 }

@@ -48,10 +48,14 @@ var atomicSafeguards = []safeguard{
 	},
 	{
 		name: "A3-group-limit", guard: inSimulation("TestOversizedGroupRefusesPutsUntilKeysAreDeleted"), expected: `the group has no limit`,
-		edits: []edit{replace("isOversized && putBytes > 0", "false")},
+		edits: []edit{replace("byteCount > keyspace.MaxGroupBytes", "false")},
 	},
 	{
-		name: "A3-measurement-after-delete", guard: inSimulation("TestOversizedGroupRefusesPutsUntilKeysAreDeleted"), expected: `the group stays closed after a delete`,
-		edits: []edit{replace("needsMeasurement || isOversized", "needsMeasurement")},
+		name: "A3-size-after-delete", guard: inSimulation("TestOversizedGroupRefusesPutsUntilKeysAreDeleted"), expected: `the group stays closed after a delete`,
+		edits: []edit{replace("growth.byteCount == 0", "growth.byteCount <= 0")},
+	},
+	{
+		name: "A3-sizes-in-state", guard: inSimulation("TestFullGroupStaysFullAcrossLeadersSplitsAndMerges"), expected: `the group has exceeded its limit`,
+		edits: []edit{replace("r.state.LargeGroups", "r.state.LargeGroups[:0]")},
 	},
 }

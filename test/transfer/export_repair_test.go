@@ -89,6 +89,7 @@ func TestImportLoadsAnOversizedGroup(t *testing.T) {
 		require.NoError(t, err)
 	}
 	require.Eventually(t, func() bool {
+		value = append(value, 0)
 		_, err := tenant.Put(t.Context(), []byte("large/0"), value)
 		return err != nil
 	}, waitTimeout, pollInterval)

@@ -37,6 +37,7 @@ func TestRestoreKeepsTheGroupRuleAndAnOversizedGroup(t *testing.T) {
 		_, err = tenant.WriteAtomic(t.Context(), []client.AtomicItem{client.PutItem([]byte("g/a"), nil), client.PutItem([]byte("g/b"), nil)})
 		require.NoError(t, err)
 		require.Eventually(t, func() bool {
+			value = append(value, 0)
 			_, err := tenant.Put(t.Context(), []byte("large/0"), value)
 			return errors.Is(err, client.ErrLimitExceeded)
 		}, waitTimeout, pollInterval)

@@ -17,7 +17,7 @@ const (
 )
 
 const (
-	// MaxGroupBytes is the size above which a key group refuses puts. It counts current keys and values.
+	// MaxGroupBytes is the size beyond which no put may enlarge a key group. It counts current keys and values.
 	MaxGroupBytes = 32 << 20
 	// GroupKeyOverheadBytes is added for each key, which bounds the number of keys in a group.
 	GroupKeyOverheadBytes = 256

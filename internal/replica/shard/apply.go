@@ -86,6 +86,9 @@ func (r *Replica) applyEntry(entry *raftpb.Entry) error {
 	if command.Fence != nil {
 		r.applyFence(command.Fence)
 	}
+	if command.Fence != nil || len(command.GroupSizes) > 0 {
+		r.applyGroupSizes(command.GroupSizes)
+	}
 	if command.Generation == r.state.Shard.Generation {
 		r.applyWatermark(command.Watermark, command.HoldChange)
 		if command.SplitMerge != nil {

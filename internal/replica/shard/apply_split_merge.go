@@ -36,11 +36,12 @@ func (r *Replica) applySplitMerge(step *wire.SplitMerge) {
 		r.Member.ObserveMerge()
 		r.host.AbsorbReplica(step.Absorbed.Shard)
 	}
+	r.applyGroupSizes(step.Absorbed.GetLargeGroups())
 	if l := r.leader; l != nil {
 		l.ScheduleSync()
 		// safeguard: S2-merge-resets-cache
 		l.evaluator.cacheOwner = r.host.Cache().newOwner()
-		l.groups.restrictTo(r.view.Span)
+		l.groups = groupLimiter{}
 		// safeguard: S2-merge-carries-retries
 		l.evaluator.retryHighWater = l.HighWater // The absorbed shard may have taken retries.
 	}
@@ -53,7 +54,7 @@ func (d *shardData) applySplit(created *wire.Descriptor) {
 	right := mvcc.StoredShard{State: consensus.NewState(created), Fences: d.listFences(created.Span())}
 	// safeguard: S1-split-carries-high-water, S1-split-carries-watermark
 	right.State.AppliedTimestamp, right.State.Watermark = d.state.AppliedTimestamp, d.state.Watermark
-	right.State.MemberRuns = d.state.MemberRuns
+	right.State.MemberRuns, right.State.LargeGroups = d.state.MemberRuns, selectGroupSizes(d.state.LargeGroups, created.Span())
 	// safeguard: S1-split-carries-holds
 	right.State.SafePointVersion, right.Holds = d.state.SafePointVersion, d.holds.SelectSpan(created.Span())
 	right.Lineages = d.makeSplitLineages()

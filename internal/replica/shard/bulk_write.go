@@ -9,7 +9,7 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// evaluateBulkWrite takes the steps up to the first that lies in another shard or in an oversized key group.
+// evaluateBulkWrite takes the steps up to the first that lies in another shard or in a full key group.
 func (r *Replica) evaluateBulkWrite(call *Call, p *proposal, timestamp hlc.Timestamp) error {
 	l, request, tenant := r.leader, call.Request, call.tenant()
 	response := &wire.Response{Timestamp: uint64(timestamp)}
@@ -29,7 +29,11 @@ func (r *Replica) evaluateBulkWrite(call *Call, p *proposal, timestamp hlc.Times
 			return err
 		}
 		if !isApplied && refusal == nil {
-			if groupRefusal := l.checkGroup(call, step.Key, measureStep(step), timestamp+hlc.Timestamp(index)); groupRefusal != nil {
+			growth, groupRefusal, err := r.checkGroup(call, request.Steps[index:index+1], index, timestamp)
+			if err != nil {
+				return err
+			}
+			if groupRefusal != nil {
 				if index == 0 {
 					response = groupRefusal
 				}
@@ -38,6 +42,7 @@ func (r *Replica) evaluateBulkWrite(call *Call, p *proposal, timestamp hlc.Times
 			write := newPendingWrite(step.Operation, tenant, step.Key, step.Value, timestamp)
 			write.mutation.RequestId = request.RequestId
 			l.addStep(p, write)
+			l.groups.recordGrowth(growth)
 		}
 		if response.ItemCount++; refusal != nil {
 			response.UnmatchedCount++

@@ -1,14 +1,17 @@
 package shard
 
-// No split divides a key group, so only a limit on groups bounds a shard (A3). An exact limit would need
-// the previous value's size in every put. The leader instead measures the groups of a sample of the bytes
-// that it writes, on another task. A group can exceed the limit by what is written until then.
+// No split divides a key group, so only a limit on groups bounds a shard (A3). An exact size needs the previous value's size in every
+// write, so the leader keeps it only for large groups. It finds those by measuring the groups of a sample of the bytes that it writes,
+// on another task. Their sizes are part of the shard's state, so a new leader needs no measurement.
+//
+// Any other group was below largeGroupBytes at its last measurement. It grows by at most maxUnmeasuredBytes from its next sample
+// until that is measured, and the rest of the limit passes without a sample with a probability of e^-32.
 
 import (
 	"bytes"
-	"maps"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/base/hlc"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
@@ -16,64 +19,163 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// One byte in 2^groupSampleBits, under 1% of keyspace.MaxGroupBytes, causes a measurement of its group.
-const groupSampleBits = 18
+const (
+	// One byte in 2^groupSampleBits causes a measurement of its group.
+	groupSampleBits                     = 18
+	largeGroupBytes, maxUnmeasuredBytes = keyspace.MaxGroupBytes / 2, keyspace.MaxGroupBytes / 4
+	// refusalMeasurementInterval limits the measurements that refused puts cause. They find the keys that have left a group without a delete.
+	refusalMeasurementInterval = time.Second
+)
 
-// groupLimiter identifies a group by its start key.
+// groupLimiter belongs to one leadership and span.
 type groupLimiter struct {
-	// oversized maps each group that its last measurement found above the limit to true.
-	oversized map[string]bool
-	queue     []queuedGroup
-	// running is nil unless a measurement has started whose result is not in oversized.
+	// groups has the large groups and those that await a measurement, by start key. It is nil until the first write to a group.
+	groups map[string]*trackedGroup
+	// queue awaits a measurement, and unproposed has the sizes that the next proposal carries.
+	queue      []*trackedGroup
+	unproposed []*wire.GroupSize
+	// running is nil unless a measurement has started whose result is not in groups.
 	running *groupMeasurement
 }
 
-// queuedGroup needs a measurement that starts after proposal number sequence is applied.
-type queuedGroup struct {
-	start    keyspace.Key
-	sequence uint64
+type trackedGroup struct {
+	start keyspace.Key
+	// byteCount includes the pending writes. Unless isLarge, it counts only those since the sample.
+	byteCount int64
+	isLarge   bool
+	// measureAt is 0, or the timestamp of a measurement that starts after proposal number sequence is applied. laterBytes is the growth above it.
+	measureAt  hlc.Timestamp
+	sequence   uint64
+	laterBytes int64
+	// nextRefusalMeasurement is a time of the monotonic clock.
+	nextRefusalMeasurement time.Duration
 }
 
 type groupMeasurement struct {
-	groups []queuedGroup
-	// isOversized has an element for each of groups, unless the engine failed. It belongs to the read task until isDone.
-	isOversized []bool
-	isDone      atomic.Bool
+	groups []*trackedGroup
+	// byteCounts has an element for each of groups if hasSucceeded. Both belong to the read task until isDone.
+	byteCounts   []int64
+	hasSucceeded bool
+	isDone       atomic.Bool
 }
 
-func (g *groupLimiter) hasWork() bool { return len(g.queue) > 0 || g.running != nil }
+func (g *groupLimiter) hasWork() bool { return len(g.queue)+len(g.unproposed) > 0 || g.running != nil }
 
-func (g *groupLimiter) enqueue(start keyspace.Key, sequence uint64) {
-	g.queue = slices.DeleteFunc(g.queue, func(queued queuedGroup) bool { return bytes.Equal(queued.start, start) })
-	g.queue = append(g.queue, queuedGroup{start: start, sequence: sequence})
-}
-
-// restrictTo removes the groups outside span, whose deletes this leader no longer sees.
-func (g *groupLimiter) restrictTo(span keyspace.Span) {
-	isOutside := func(start keyspace.Key) bool { return !span.Contains(start.Tenant(), start.UserKey()) }
-	if g.running != nil {
-		g.queue, g.running = append(g.queue, g.running.groups...), nil
+// requestMeasurement requires that the group's growth above timestamp at will be recorded.
+func (g *groupLimiter) requestMeasurement(group *trackedGroup, at hlc.Timestamp, sequence uint64) {
+	if group.measureAt == 0 {
+		group.measureAt, group.sequence, group.laterBytes = at, sequence, 0
+		g.queue = append(g.queue, group)
 	}
-	g.queue = slices.DeleteFunc(g.queue, func(queued queuedGroup) bool { return isOutside(queued.start) })
-	maps.DeleteFunc(g.oversized, func(start string, _ bool) bool { return isOutside(keyspace.Key(start)) })
+}
+
+// setSize takes the exact size of group, and forgets a group that is not large.
+func (g *groupLimiter) setSize(group *trackedGroup, byteCount int64) {
+	wasLarge := group.isLarge
+	group.byteCount, group.isLarge = byteCount, byteCount >= largeGroupBytes
+	if wasLarge || group.isLarge {
+		g.unproposed = replaceGroupSize(g.unproposed, &wire.GroupSize{Start: group.start, ByteCount: byteCount})
+	}
+	if !group.isLarge {
+		if group.byteCount = 0; group.measureAt == 0 {
+			delete(g.groups, string(group.start))
+		}
+	}
+}
+
+func replaceGroupSize(sizes []*wire.GroupSize, size *wire.GroupSize) []*wire.GroupSize {
+	return append(slices.DeleteFunc(sizes, func(other *wire.GroupSize) bool { return bytes.Equal(other.Start, size.Start) }), size)
+}
+
+// groupGrowth is the effect of a write with timestamp. It is zero if the write's group is not tracked.
+type groupGrowth struct {
+	group     *trackedGroup
+	byteCount int64
+	timestamp hlc.Timestamp
+}
+
+func (g *groupLimiter) recordGrowth(growth groupGrowth) {
+	group := growth.group
+	// safeguard: A3-size-after-delete
+	if growth.byteCount == 0 {
+		return
+	}
+	if growth.timestamp > group.measureAt {
+		group.laterBytes += growth.byteCount
+	}
+	if group.isLarge {
+		g.setSize(group, group.byteCount+growth.byteCount)
+	} else {
+		group.byteCount += growth.byteCount
+	}
+}
+
+// applyGroupSizes adds sizes to the state, and removes the groups that are not large, not in the shard or of a deleted tenant.
+func (d *shardData) applyGroupSizes(sizes []*wire.GroupSize) {
+	groups := slices.Clone(d.state.LargeGroups)
+	for _, size := range sizes {
+		groups = replaceGroupSize(groups, size.CloneVT())
+	}
+	d.state.LargeGroups = slices.DeleteFunc(selectGroupSizes(groups, d.view.Span), func(size *wire.GroupSize) bool {
+		return size.ByteCount < largeGroupBytes || d.fences[keyspace.Key(size.Start).Tenant()] != nil
+	})
+}
+
+func selectGroupSizes(sizes []*wire.GroupSize, span keyspace.Span) []*wire.GroupSize {
+	return slices.DeleteFunc(slices.Clone(sizes), func(size *wire.GroupSize) bool {
+		return !span.Contains(keyspace.Key(size.Start).Tenant(), keyspace.Key(size.Start).UserKey())
+	})
+}
+
+// measureWrite returns the size that key has in its group after operation.
+func measureWrite(operation wire.Operation, key, value []byte) int {
+	if operation != wire.Operation_OPERATION_PUT {
+		return 0
+	}
+	return keyspace.GroupKeyOverheadBytes + len(key) + len(value)
 }
 
 // measurePuts returns the most that a write adds to the size of a key group. It is 0 only without a put.
-func measurePuts(request *wire.Request) (byteCount int) {
-	if request.Operation == wire.Operation_OPERATION_PUT {
-		return keyspace.GroupKeyOverheadBytes + len(request.Key) + len(request.Value)
-	}
-	for _, step := range request.Steps {
-		byteCount += measureStep(step)
+func measurePuts(request *wire.Request) int {
+	return measureWrite(request.Operation, request.Key, request.Value) + measureSteps(request.Steps)
+}
+
+func measureSteps(steps []*wire.TransactionStep) (byteCount int) {
+	for _, step := range steps {
+		byteCount += measureWrite(step.Operation, step.Key, step.Value)
 	}
 	return byteCount
 }
 
-func measureStep(step *wire.TransactionStep) int {
-	if step.Operation != wire.Operation_OPERATION_PUT {
-		return 0
+// measureKey returns the size that key has in its group, with the pending writes.
+func (e *evaluator) measureKey(tenant keyspace.TenantID, key []byte) (int, error) {
+	for write := range e.pending.visitWrites(tenant, key) {
+		if write.mutation.Kind == wire.MutationKind_MUTATION_KIND_DELETE {
+			return 0, nil
+		} else if write.mutation.StoresVersion() {
+			return measureWrite(wire.Operation_OPERATION_PUT, key, write.mutation.Value), nil
+		}
 	}
-	return keyspace.GroupKeyOverheadBytes + len(step.Key) + len(step.Value)
+	version, omittedBytes, isFound, err := e.host.Reader().GetBounded(tenant, key, hlc.Max, 1)
+	if !isFound {
+		return 0, err
+	}
+	return measureWrite(wire.Operation_OPERATION_PUT, key, version.Value) + omittedBytes, nil
+}
+
+// measureGrowth returns what steps add to the size of their group.
+func (e *evaluator) measureGrowth(tenant keyspace.TenantID, steps []*wire.TransactionStep) (growthBytes int64, err error) {
+	for _, step := range steps {
+		if step.Operation == wire.Operation_OPERATION_GET {
+			continue
+		}
+		previousBytes, err := e.measureKey(tenant, step.Key)
+		if err != nil {
+			return 0, err
+		}
+		growthBytes += int64(measureWrite(step.Operation, step.Key, step.Value) - previousBytes)
+	}
+	return growthBytes, nil
 }
 
 // isSampled has a probability in proportion to byteCount. Fibonacci hashing makes the timestamp uniform.
@@ -81,94 +183,125 @@ func isSampled(timestamp hlc.Timestamp, byteCount int) bool {
 	return uint64(timestamp)*0x9e3779b97f4a7c15>>(64-groupSampleBits) < uint64(byteCount)
 }
 
-// admitToGroup refuses a write that puts a key in an oversized group, and then returns false.
-func (l *leadership) admitToGroup(call *Call, timestamp hlc.Timestamp) bool {
-	refusal := l.checkGroup(call, call.Request.Key, measurePuts(call.Request), timestamp)
-	if refusal != nil {
-		call.Finish(refusal)
+// trackGroup returns the group of key, which is written at timestamp, or nil if its size is not tracked.
+func (r *Replica) trackGroup(tenant keyspace.TenantID, key []byte, timestamp hlc.Timestamp, needsMeasurement bool) *trackedGroup {
+	g := &r.leader.groups
+	if g.groups == nil {
+		g.groups = map[string]*trackedGroup{}
+		// safeguard: A3-sizes-in-state
+		for _, size := range r.state.LargeGroups {
+			g.groups[string(size.Start)] = &trackedGroup{start: size.Start, byteCount: size.ByteCount, isLarge: true}
+		}
 	}
-	return refusal == nil
+	prefix := tenant.FindGroup(key)
+	if prefix == nil || (!needsMeasurement && len(g.groups) == 0) {
+		return nil
+	}
+	start := keyspace.MakeKey(tenant, prefix)
+	group := g.groups[string(start)]
+	if needsMeasurement && group == nil {
+		group = &trackedGroup{start: start}
+		g.groups[string(start)] = group
+		g.requestMeasurement(group, timestamp, r.leader.lastSequence+1)
+	}
+	return group
 }
 
-// checkGroup returns a refusal if call puts putBytes at key in an oversized group. timestamp decides whether the group is sampled.
-func (l *leadership) checkGroup(call *Call, key []byte, putBytes int, timestamp hlc.Timestamp) *wire.Response {
-	needsMeasurement := isSampled(timestamp, putBytes)
-	if !needsMeasurement && len(l.groups.oversized) == 0 {
+// checkGroup returns the effect of steps, which are in one group and start at position index of call, or their refusal.
+func (r *Replica) checkGroup(call *Call, steps []*wire.TransactionStep, index int, timestamp hlc.Timestamp) (groupGrowth, *wire.Response, error) {
+	l := r.leader
+	group := r.trackGroup(call.tenant(), steps[0].Key, timestamp, isSampled(timestamp+hlc.Timestamp(index), measureSteps(steps)))
+	if group == nil {
+		return groupGrowth{}, nil, nil
+	}
+	var refusal *wire.Response
+	growthBytes, err := l.evaluator.measureGrowth(call.tenant(), steps)
+	switch byteCount := group.byteCount + growthBytes; {
+	case growthBytes <= 0 || call.Request.IgnoresGroupLimit:
+	case !group.isLarge && byteCount > maxUnmeasuredBytes:
+		refusal = wire.Refusef(wire.Code_CODE_UNAVAILABLE, "the size of key group %.128q is being measured", group.start.UserKey())
+		// safeguard: A3-group-limit
+	case byteCount > keyspace.MaxGroupBytes:
+		if r.now() >= group.nextRefusalMeasurement {
+			group.nextRefusalMeasurement = r.now() + refusalMeasurementInterval
+			l.groups.requestMeasurement(group, timestamp, l.lastSequence+1)
+		}
+		refusal = wire.Refusef(wire.Code_CODE_LIMIT_EXCEEDED, "key group %.128q has %d bytes, and %d more would exceed its limit of %d; delete some of its keys",
+			group.start.UserKey(), group.byteCount, growthBytes, keyspace.MaxGroupBytes)
+	}
+	return groupGrowth{group, growthBytes, timestamp}, refusal, err
+}
+
+// evaluateGroupWrite is evaluateMutations within the limit of call's group.
+func (r *Replica) evaluateGroupWrite(call *Call, p *proposal, timestamp hlc.Timestamp) error {
+	request, steps := call.Request, call.Request.Steps
+	if len(steps) == 0 {
+		steps = []*wire.TransactionStep{{Operation: request.Operation, Key: request.Key, Value: request.Value}}
+	}
+	growth, refusal, err := r.checkGroup(call, steps, 0, timestamp)
+	if err != nil {
+		return err
+	} else if refusal != nil {
+		call.Finish(refusal)
 		return nil
 	}
-	prefix := call.tenant().FindGroup(key)
-	if prefix == nil {
-		return nil
+	if err = r.evaluateMutations(call, p, timestamp); err == nil && p.results[len(p.results)-1].response.Code == wire.Code_CODE_OK {
+		r.leader.groups.recordGrowth(growth)
 	}
-	start := keyspace.MakeKey(call.tenant(), prefix)
-	isOversized := l.groups.oversized[string(start)]
-	// safeguard: A3-group-limit
-	if isOversized && putBytes > 0 && !call.Request.IgnoresGroupLimit {
-		return wire.Refusef(wire.Code_CODE_LIMIT_EXCEEDED,
-			"key group %.128q is above its limit of %d bytes, and refuses puts until some of its keys are deleted", prefix, keyspace.MaxGroupBytes)
-	}
-	// safeguard: A3-measurement-after-delete
-	if needsMeasurement || isOversized {
-		l.groups.enqueue(start, l.lastSequence+1)
-	}
-	return nil
+	return err
 }
 
 // measureGroups takes the result of a finished measurement, and starts the next.
 func (r *Replica) measureGroups() {
 	l, g := r.leader, &r.leader.groups
 	if g.running != nil && g.running.isDone.Load() {
-		g.finishMeasurement(l.lastSequence)
+		l.finishMeasurement()
 	}
-	if g.running != nil || len(g.queue) == 0 {
+	readyCount := slices.IndexFunc(g.queue, func(group *trackedGroup) bool { return min(group.sequence, l.lastSequence) > l.appliedSequence })
+	if readyCount < 0 {
+		readyCount = len(g.queue)
+	}
+	if g.running != nil || readyCount == 0 {
 		return
 	}
-	measurement := &groupMeasurement{groups: slices.Clone(g.queue)}
-	g.running = measurement
-	g.queue = slices.DeleteFunc(g.queue, func(queued queuedGroup) bool { return queued.sequence <= l.appliedSequence })
+	measurement := &groupMeasurement{groups: slices.Clone(g.queue[:readyCount])}
+	g.running, g.queue = measurement, slices.Delete(g.queue, 0, readyCount)
 	read := r.newRead(&Call{
 		Request: &wire.Request{Operation: wire.Operation_OPERATION_SCAN},
-		Respond: func(*Call, *wire.Response) { measurement.isDone.Store(true) },
-	}, hlc.Max)
+		Respond: func(_ *Call, response *wire.Response) {
+			measurement.hasSucceeded = response.Code == wire.Code_CODE_OK
+			measurement.isDone.Store(true)
+		},
+	}, measurement.groups[0].measureAt) // That is the lowest timestamp, so the read fails if the watermark has passed any.
 	read.measurement = measurement
 	r.host.StartRead(read)
 }
 
-func (g *groupLimiter) finishMeasurement(lastSequence uint64) {
-	if g.oversized == nil {
-		g.oversized = map[string]bool{}
-	}
-	for index, isOversized := range g.running.isOversized {
-		switch start := g.running.groups[index].start; {
-		case !isOversized:
-			delete(g.oversized, string(start))
-		case !g.oversized[string(start)]:
-			g.oversized[string(start)] = true
-			g.enqueue(start, lastSequence) // Deletes since the measurement's start have not queued the group.
+func (l *leadership) finishMeasurement() {
+	g := &l.groups
+	for index, group := range g.running.groups {
+		if group.measureAt = 0; g.running.hasSucceeded {
+			g.setSize(group, g.running.byteCounts[index]+group.laterBytes)
+		} else {
+			g.requestMeasurement(group, l.HighWater, l.lastSequence)
 		}
 	}
 	g.running = nil
 }
 
 func (m *groupMeasurement) measureSizes(reader *mvcc.Reader) error {
-	for _, group := range m.groups {
-		isOversized, err := isGroupOversized(reader, group.start)
-		if err != nil {
-			return err
+	m.byteCounts = make([]int64, len(m.groups))
+	for index, group := range m.groups {
+		for span := keyspace.GroupSpan(group.start); ; {
+			usage, resumeKey, err := reader.MeasurePage(span, group.measureAt)
+			if err != nil {
+				return err
+			}
+			if m.byteCounts[index] += int64(keyspace.GroupKeyOverheadBytes*usage.KeyCount + usage.KeyBytes + usage.ValueBytes); resumeKey == nil {
+				break
+			}
+			span.Start = keyspace.MakeKey(group.start.Tenant(), resumeKey)
 		}
-		m.isOversized = append(m.isOversized, isOversized)
 	}
 	return nil
-}
-
-func isGroupOversized(reader *mvcc.Reader, start keyspace.Key) (bool, error) {
-	span := keyspace.GroupSpan(start)
-	for byteCount := uint64(0); ; {
-		usage, resumeKey, err := reader.MeasurePage(span, hlc.Max)
-		byteCount += keyspace.GroupKeyOverheadBytes*usage.KeyCount + usage.KeyBytes + usage.ValueBytes
-		if isOversized := byteCount > keyspace.MaxGroupBytes; isOversized || resumeKey == nil || err != nil {
-			return isOversized, err
-		}
-		span.Start = keyspace.MakeKey(start.Tenant(), resumeKey)
-	}
 }

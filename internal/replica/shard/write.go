@@ -3,6 +3,7 @@ package shard
 import (
 	"slices"
 
+	"github.com/driftproof/driftproof/internal/base/clusterversion"
 	"github.com/driftproof/driftproof/internal/base/hlc"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -12,7 +13,7 @@ import (
 // proposals (T12), and appends them as one entry. Followers apply it without reading.
 func (r *Replica) proposeWrites() {
 	l := r.leader
-	for len(l.writes) > 0 && l.hasCapacity() && !r.isPaused() {
+	for len(l.writes)+len(l.groups.unproposed) > 0 && l.hasCapacity() && !r.isPaused() {
 		l.promoteLightTenants()
 		p := &proposal{}
 		spaceCode := r.checkSpace()
@@ -30,7 +31,10 @@ func (r *Replica) proposeWrites() {
 			}
 		}
 		l.writes = slices.Delete(l.writes, 0, count)
-		if len(p.results) > 0 || len(p.reads) > 0 {
+		if r.config.VersionGate.IsActive(clusterversion.Extended) {
+			p.command.GroupSizes = l.groups.unproposed
+		}
+		if l.groups.unproposed = nil; len(p.results)+len(p.reads)+len(p.command.GroupSizes) > 0 {
 			p.command.Ceiling = uint64(r.leader.GetCeiling())
 			r.host.Space().RecordAllocation(uint64(p.byteCount))
 			l.propose(p)
@@ -137,9 +141,16 @@ func (r *Replica) evaluateWrite(call *Call, p *proposal, timestamp hlc.Timestamp
 		return nil
 	case request.Operation == wire.Operation_OPERATION_BULK_WRITE:
 		return r.evaluateBulkWrite(call, p, timestamp)
-	case call.tenant().HasGroups() && !l.admitToGroup(call, timestamp):
-		return nil
-	case request.Operation == wire.Operation_OPERATION_ATOMIC_BATCH:
+	case call.tenant().HasGroups():
+		return r.evaluateGroupWrite(call, p, timestamp)
+	}
+	return r.evaluateMutations(call, p, timestamp)
+}
+
+// evaluateMutations adds call's result to p, and its writes if their conditions hold.
+func (r *Replica) evaluateMutations(call *Call, p *proposal, timestamp hlc.Timestamp) error {
+	l, request := r.leader, call.Request
+	if request.Operation == wire.Operation_OPERATION_ATOMIC_BATCH {
 		return l.evaluator.evaluateAtomicBatch(call, p, timestamp)
 	}
 	refusal, err := l.evaluator.checkCondition(call.tenant(), request.Key, request.Condition, request.ExpectedTimestamp)

@@ -147,30 +147,33 @@ func TestOversizedGroupRefusesPutsUntilKeysAreDeleted(t *testing.T) {
 		client, ctx := c.NewClient(), context.Background()
 		info, err := client.createTenant(ctx, groupedNamePrefix) // The history omits this tenant, so it is deleted before the read-back.
 		require.NoError(c, err)
-		tenant, value := client.openTenant(info), make([]byte, 1<<20)
+		// The keys "g/10" to "g/41" fill the group exactly.
+		tenant, value := client.openTenant(info), make([]byte, 1<<20-keyspace.GroupKeyOverheadBytes-len("g/10"))
 		_, _ = rand.NewChaCha8([32]byte{}).Read(value)
 		put := func(key string) wire.Code {
 			c.Sleep(300 * time.Millisecond)
 			_, err := tenant.Write(ctx, kvclient.Write{Key: []byte(key), Value: value})
 			return wire.CodeOf(err)
 		}
-		require.Equal(c, wire.Code_CODE_OK, put("g/0"), "an overwritten version does not count")
-		for index := range keyspace.MaxGroupBytes / len(value) {
-			require.Equal(c, wire.Code_CODE_OK, put("g/"+strconv.Itoa(index)))
+		require.Equal(c, wire.Code_CODE_OK, put("g/10"), "an overwritten version does not count")
+		for index := range keyspace.MaxGroupBytes >> 20 {
+			require.Equal(c, wire.Code_CODE_OK, put("g/"+strconv.Itoa(10+index)))
 		}
 		require.Equal(c, wire.Code_CODE_LIMIT_EXCEEDED, put("g/new"), "the group has no limit")
 		_, err = tenant.WriteAtomic(ctx, []kvclient.AtomicItem{{Write: kvclient.Write{Key: []byte("g/new")}}}, "")
 		require.ErrorContains(c, err, `limit_exceeded: key group "g/"`)
 		require.Equal(c, wire.Code_CODE_OK, put("h/new"))
+		require.Equal(c, wire.Code_CODE_OK, put("g/11"), "a full group refuses an overwrite that does not enlarge it")
 		_, err = tenant.Write(ctx, kvclient.Write{Key: []byte("g/restored"), IgnoresGroupLimit: true})
 		require.NoError(c, err)
 
 		_, err = tenant.WriteAtomic(ctx, []kvclient.AtomicItem{{Write: kvclient.Write{Key: []byte("g/restored"), IsDelete: true}}}, "")
 		require.NoError(c, err)
 		require.Equal(c, wire.Code_CODE_LIMIT_EXCEEDED, put("g/new"))
-		_, err = tenant.Write(ctx, kvclient.Write{Key: []byte("g/0"), IsDelete: true})
+		_, err = tenant.Write(ctx, kvclient.Write{Key: []byte("g/10"), IsDelete: true})
 		require.NoError(c, err)
-		require.Equal(c, wire.Code_CODE_OK, put("g/new"), "the group stays closed after a delete")
+		_, err = tenant.Write(ctx, kvclient.Write{Key: []byte("g/42"), Value: value})
+		require.Equal(c, wire.Code_CODE_OK, wire.CodeOf(err), "the group stays closed after a delete")
 		_, err = client.session.DeleteTenant(ctx, info.Name, info.ID)
 		require.NoError(c, err)
 	})

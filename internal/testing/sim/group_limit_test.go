@@ -55,3 +55,46 @@ func TestPutDoesNotWaitForAGroupMeasurementAfterALeaderChange(t *testing.T) {
 		require.NoError(c, err)
 	})
 }
+
+// Concurrent writers fill a group with keys of 1 MiB, and some of their conditions fail.
+func TestFullGroupStaysFullAcrossLeadersSplitsAndMerges(t *testing.T) {
+	const writerCount, putCount, keyBytes = 8, 6, len("g/00")
+	runScenario(t, slowMaintenanceConfig, func(c *Cluster) {
+		client, ctx := c.NewClient(), context.Background()
+		info, err := client.createTenant(ctx, groupedNamePrefix) // The history omits this tenant, so it is deleted before the read-back.
+		require.NoError(c, err)
+		tenant, value := client.openTenant(info), make([]byte, 1<<20-keyspace.GroupKeyOverheadBytes-keyBytes)
+		counts := map[wire.Code]int{}
+		for writer := range writerCount {
+			c.Go(func() {
+				for index := range putCount {
+					_, err := tenant.Write(ctx, kvclient.Write{Key: fmt.Append(nil, "g/", writer*putCount+index/2*2+10), Value: value, IfAbsent: true})
+					counts[wire.CodeOf(err)]++
+					_, err = tenant.Write(ctx, kvclient.Write{Key: fmt.Appendf(nil, "g/%c%d", 'a'+writer, index), Value: value})
+					counts[wire.CodeOf(err)]++
+				}
+			})
+		}
+		c.WaitUntil("the writers finish", func() bool {
+			return counts[wire.Code_CODE_OK]+counts[wire.Code_CODE_CONDITION_FAILED]+counts[wire.Code_CODE_LIMIT_EXCEEDED] == 2*writerCount*putCount
+		})
+		require.Equal(c, keyspace.MaxGroupBytes>>20, counts[wire.Code_CODE_OK])
+		require.Positive(c, counts[wire.Code_CODE_CONDITION_FAILED])
+
+		requireFull := func(event string) {
+			_, err := tenant.Write(ctx, kvclient.Write{Key: []byte("g/new")})
+			require.Equal(c, wire.Code_CODE_LIMIT_EXCEEDED, wire.CodeOf(err), "the group has exceeded its limit after %s", event)
+		}
+		_, leader := c.Locate(info.ID, "g/")
+		leader.Kill()
+		requireFull("a failover")
+		leader.Start()
+		c.WaitUntilSettled()
+		client.MustSplit(info.ID, "f/")
+		requireFull("a split")
+		client.MustMerge(info.ID, "e/", "g/")
+		requireFull("a merge")
+		_, err = client.session.DeleteTenant(ctx, info.Name, info.ID)
+		require.NoError(c, err)
+	})
+}
