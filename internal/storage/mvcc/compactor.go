@@ -29,6 +29,8 @@ const (
 	tablesPerCompaction = 12
 	// Concurrent compactions take about 1/concurrencyDivisor of the free space.
 	concurrencyDivisor = 4
+	// maxSplitBytes bounds the delay of Open by splitLargeTables.
+	maxSplitBytes = 256 << 20
 )
 
 // compactor runs manual compactions, and keeps those and Pebble's own within the free space.
@@ -39,7 +41,7 @@ type compactor struct {
 	creditBytes, bufferedBytes atomic.Int64
 	// copyingBytes bounds the output of the blob file rewrites and of the cleaner's round in progress.
 	copyingBytes atomic.Int64
-	// hasUnusedOutput is set while the tables of an unfinished or cancelled compaction may take space.
+	// hasUnusedOutput is set while the tables of an unfinished or failed compaction may take space.
 	hasUnusedOutput atomic.Bool
 	// isFlushStarting is set from the start of a flush until it creates its first file.
 	isFlushStarting atomic.Bool
@@ -54,6 +56,35 @@ func (c *compactor) limitTableSizes(options *pebble.Options) {
 	for level, targetBytes := range options.TargetFileSizes {
 		options.TargetFileSizes[level] = min(targetBytes, int64(maxBytes))
 	}
+}
+
+// splitLargeTables rewrites the tables of an earlier build or a larger volume that could not be compacted on a full disk. No write may run meanwhile.
+func (c *compactor) splitLargeTables() error {
+	e, cleanupBytes := c.engine, c.engine.options.Space.ReadCleanupBytes()
+	tables, _, err := c.listTables()
+	var ranges []keyRange
+	var totalBytes uint64
+	for _, table := range tables {
+		if cleanupBytes == 0 || e.options.ManualFlush || table.byteCount <= max(cleanupBytes, 2*minTableBytes) || totalBytes+table.byteCount > maxSplitBytes {
+			continue
+		}
+		// Pebble compacts a table of the last level only with another one, so one of its entries is written again.
+		ranges, totalBytes = append(ranges, table.keyRange), totalBytes+table.byteCount
+		err = cmp.Or(err, e.withIterator(nil, func(iterator *pebble.Iterator) error {
+			if !iterator.SeekGE(table.start) {
+				return nil
+			}
+			value, err := iterator.ValueAndErr()
+			if err != nil {
+				return err
+			}
+			return e.db.Set(iterator.Key(), value, pebble.NoSync)
+		}))
+	}
+	if err != nil || len(ranges) == 0 {
+		return err
+	}
+	return ignoreNoSpace(c.compactRanges(context.Background(), ranges...))
 }
 
 // computePartitionBytes returns the size of the tables that one compaction may rewrite.

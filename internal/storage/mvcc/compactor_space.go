@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// A compaction waits deletionTimeout for the deletion of replaced files. A blob file rewrite waits longer, because Pebble restarts it at once.
-	deletionTimeout, rewriteSpaceTimeout = 100 * time.Millisecond, time.Second
+	// A compaction waits deletionTimeout for the deletion of replaced files. A sweep and a blob file rewrite, which Pebble restarts at once, wait longer.
+	deletionTimeout, anySpaceTimeout = 100 * time.Millisecond, time.Second
 	// flushSpaceTimeout covers the failure of a compaction and the deletion of its output.
 	flushSpaceTimeout, spacePollInterval = 3 * time.Second, 5 * time.Millisecond
 	// maxCreditBytes bounds the writes of compactions between two reads of the free space.
@@ -45,6 +45,10 @@ func waitForSpace(timeout time.Duration, hasSpace func() bool) bool {
 		time.Sleep(spacePollInterval) //nolint:forbidigo // This is a goroutine of Pebble, which the simulator does not schedule.
 	}
 	return true
+}
+
+func (c *compactor) waitForAnySpace() bool {
+	return waitForSpace(anySpaceTimeout, func() bool { return c.readFreeBytes() > 0 })
 }
 
 // waitForUnusedOutput waits while a compaction's output leaves no space for the memtables. That compaction fails, since they count as written.

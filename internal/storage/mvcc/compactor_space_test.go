@@ -79,15 +79,15 @@ func TestFlushWaitsForTheSpaceOfACompactionsOutput(t *testing.T) {
 	load.db.TestOnlyWaitForCleaning()
 	capacityBytes := load.measureFileBytes() + 1<<20
 	var isExhausted atomic.Bool
-	space.reserveBytes.Store(2 << 20)
 	space.update = func() { space.availableBytes.Store(uint64(max(capacityBytes-load.measureFileBytes(), 0))) }
 	load.interceptFiles(func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpRemove {
-			time.Sleep(flushSpaceTimeout / 16)
+			time.Sleep(flushSpaceTimeout / 6)
 		}
 		isExhausted.CompareAndSwap(false, operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && load.measureFileBytes() > capacityBytes)
 		return nil
 	})
+	space.reserveBytes.Store(2 << 20)
 	require.ErrorIs(t, load.db.Compact(t.Context(), []byte{0}, []byte{0xff, 0}, false), diskspace.ErrNoSpace)
 	load.write(func(batch *Batch) {
 		for number := 1; number <= 1600; number++ {

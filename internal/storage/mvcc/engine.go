@@ -98,7 +98,7 @@ func (e *Engine) initialize() error {
 	if err := e.valueFiles.SaveInventory(); err != nil {
 		return err
 	}
-	if err := e.compactor.updateLimits(); err != nil {
+	if err := errors.Join(e.compactor.splitLargeTables(), e.compactor.updateLimits()); err != nil {
 		return err
 	}
 	return e.loadGarbageIndexes(makeTagRange(tagGarbage))

@@ -117,7 +117,7 @@ func (r *reclaimer) makeRoomForSweep() error {
 		return nil
 	}
 	err := r.compactGarbage(context.Background())
-	if r.engine.compactor.waitForUnusedOutput(); r.engine.compactor.readFreeBytes() > 0 {
+	if err == nil || r.engine.compactor.waitForAnySpace() {
 		return ignoreNoSpace(err)
 	}
 	return err

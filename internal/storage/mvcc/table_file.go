@@ -22,7 +22,7 @@ type tableFS struct {
 
 func (fs *tableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	// The free space already excludes this rewrite's input size.
-	if category == rewriteCategory && !waitForSpace(rewriteSpaceTimeout, func() bool { return fs.compactor.readFreeBytes() > 0 }) {
+	if category == rewriteCategory && !fs.compactor.waitForAnySpace() {
 		return nil, pebble.ErrCancelledCompaction
 	}
 	if category == flushCategory && fs.compactor.isFlushStarting.Swap(false) {
