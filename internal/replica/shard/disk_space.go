@@ -16,11 +16,20 @@ func (r *Replica) checkSpace() wire.Code {
 	// A follower of an earlier build takes new entries whatever its free space is.
 	case hasFullVoter && (r.Member.NeedsFullVoter() || !r.config.VersionGate.IsActive(clusterversion.Extended)):
 		return wire.Code_CODE_DISK_FULL
-	// The client repeats the put. By then a full leader has transferred leadership, and another has written its recent entries and memtables.
+	// A full leader soon transfers leadership, and another soon has written its recent entries and memtables.
 	case r.host.Conditions().IsDiskFull || r.host.Space().GetFreeBytes(diskspace.Replication) == 0:
 		return wire.Code_CODE_UNAVAILABLE
 	}
 	return wire.Code_CODE_OK
+}
+
+// delayPut takes a result of checkSpace. A put waits for the leader's recent writes in order, since among retries some would never get their turn.
+func (r *Replica) delayPut(call *Call, code wire.Code) {
+	if code == wire.Code_CODE_UNAVAILABLE && !r.host.Conditions().IsDiskFull {
+		r.leader.heldWrites = append(r.leader.heldWrites, call)
+	} else {
+		call.Finish(wire.Refusef(code, "shard %d needs a replica whose disk is nearly full; reads and deletes still work", r.state.Shard.ShardId))
+	}
 }
 
 // RemoveFullVoter starts the removal of a voter that has asked for it, if this replica leads and the others have a majority with space.

@@ -20,7 +20,7 @@ type leadership struct {
 
 	// writes wait to be evaluated and proposed, in arrival order.
 	writes []*Call
-	// heldWrites wait for writeHolds.
+	// heldWrites wait for writeHolds or for disk space.
 	heldWrites []*Call
 	writeHolds writeHolds
 	// polls is nil unless the shard has been polled recently.

@@ -137,7 +137,7 @@ func (r *Replica) evaluateWrite(call *Call, p *proposal, timestamp hlc.Timestamp
 		p.addResult(call, describeFence(fence))
 		return nil
 	case spaceCode != wire.Code_CODE_OK && measurePuts(request) > 0 && call.tenant() != keyspace.CatalogTenant:
-		call.Finish(wire.Refusef(spaceCode, "shard %d needs a replica whose disk is nearly full; reads and deletes still work", r.state.Shard.ShardId))
+		r.delayPut(call, spaceCode)
 		return nil
 	case request.Operation == wire.Operation_OPERATION_BULK_WRITE:
 		return r.evaluateBulkWrite(call, p, timestamp)
