@@ -7,4 +7,4 @@ Until they exchange a message, a node cannot tell load on itself alone from load
 and asking the controller first would make those requests wait for the catalog. `TestRateLimitHoldsWhenLoadStartsOnSeveralNodes` shows it.
 
 **Key group.** The leader measures a group after a write, on another task, so the put that crosses the limit succeeds. An exact limit needs the group's size
-in the replicated state, and the previous value's size in every put. `TestKeyGroupStaysWithinItsSizeLimit` shows it.
+in the replicated state, and the previous value's size in every put. `TestKeyGroupStaysWithinItsSizeLimit` showed it, until [that was built for large groups](key-group-overshoot.md#the-fix).

@@ -34,6 +34,11 @@ By then the node has flushed, or it is full. The check precedes the proposal and
 **Cost.** Puts slow down near the reserve, since an allocation counts twice for over a second. These runs took 15 to 21 s instead of 8 to 10. The cost for a disk with space is an atomic addition and a few loads per proposal, and was not measured.
 The free space still fell below the floor of replication. Compactions may use that space, but this was not traced.
 
-## Left open
+## Retries starved some puts
 
-Find 2 of that trial is a known issue, with `TestFullFollowerRequestsASnapshotOrItsRemoval`. Below cluster version 4 a leader may be of the released build, which does not know the request for a removal.
+`TestPutsOfALeaderDoNotExhaustItsDisk` later failed with seeds 3 to 6: up to 58 of 256 puts were not served, because some writers' retries never met a moment with free space.
+An earlier flush of the memtables changed nothing. A leader that is not full now queues such puts in order, and seeds 1 to 9 pass.
+
+## Later fixes
+
+[Compactions now fit on a full disk](../decisions/compactions-on-a-full-disk.md), and a follower that cannot be removed [asks for a snapshot](full-follower-that-cannot-be-removed.md).

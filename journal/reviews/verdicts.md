@@ -114,7 +114,7 @@ A *marked* test is [expected to fail](../../docs/testing.md#known-issues). "Not 
 | 30 | A token detects an earlier tenant of its name | [Fixed](../bugs/token-detects-predecessor.md) | `TestTokenCannotDetectAnotherTenantOfItsName` |
 | 31 | A failed write of the manifest panics | [Fixed](../bugs/disk-error-panics.md) | `TestAbortPrecedesPebblesPanic` |
 | 32 | Nodes together exceed a rate limit when load starts | [Open](../bugs/rate-limit-overshoot.md) | Smaller shares for idle nodes refused a tenant at a sixth of its limit. Leased shares were not built. Marked: `TestRateLimitHoldsWhenLoadStartsOnSeveralNodes` |
-| | A key group exceeds its size limit | [Open](../bugs/key-group-overshoot.md) | An exact check in the leader [stalled writes after each change of leader](../bugs/group-writes-stall-after-leader-change.md), and was reverted. A replicated size was not built. Marked: `TestKeyGroupStaysWithinItsSizeLimit` |
+| | A key group exceeds its size limit | [Fixed](../bugs/key-group-overshoot.md) | The shard state holds the sizes of large groups |
 | 33 | Two concurrent `declare-lost` commands both succeed | [Fixed](../bugs/concurrent-declarations.md) | `TestDeclarationDoesNotCountTheNodeOfAReservedOne`, `TestReservationSurvivesARestart`. Neither has an asymmetric partition |
 | | A retired node receives a replica of a shard with three | [Fixed](../bugs/retired-node-received-replicas.md) | `TestLeavingNodeReceivesNoReplica`, on nine nodes |
 | | A clone of all disks takes over a secured or larger cluster | [Fixed](../bugs/copy-takes-over-address.md) | `TestCloneOfSevenSecuredNodesLeavesTheClusterUnchanged` passed 23 of 23 runs |
