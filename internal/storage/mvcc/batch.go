@@ -204,7 +204,13 @@ func (b *Batch) Commit() error {
 }
 
 // GetWriteDelay returns how long the caller should pause after Commit. It must be called before, since Commit releases the batch.
-func (b *Batch) GetWriteDelay() time.Duration { return b.engine.pendingWork.getWriteDelay(b.dataBytes) }
+func (b *Batch) GetWriteDelay() time.Duration {
+	if b.writes == nil {
+		return 0
+	}
+	work := &b.engine.pendingWork
+	return max(work.getWriteDelay(b.dataBytes), work.getDepthDelay(int(b.writes.Count())))
+}
 
 func (b *Batch) release() {
 	b.garbage.reset()

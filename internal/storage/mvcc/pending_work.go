@@ -19,10 +19,22 @@ const (
 	memtableEntryBytes = 48
 )
 
+// Writes are also delayed from delayedSublevelCount sublevels in level 0 on. Otherwise a bulk load outruns compactions, the
+// filters of the waiting tables outgrow the block cache, and gets become 20 times slower (journal/measurements/storage-structure.md).
+const (
+	delayedSublevelCount = 10
+	// A compaction's cost follows the number of entries. The delay of each doubles with every sublevelsPerDoubling.
+	// It is bounded, because Raft snapshots deepen level 0 too, and slower writes do not help then.
+	minDelayPerEntry, maxDelayPerEntry = time.Microsecond, 16 * time.Microsecond
+	sublevelsPerDoubling               = 2
+	// A shorter sleep than minDepthDelay would last several times as long.
+	minDepthDelay = 100 * time.Microsecond
+)
+
 // The urgency of background work rises from 0 to 1 between each pair of values. A node that keeps up stays below the first.
 const (
 	minUrgentMemtables, maxUrgentMemtables = 1.5, delayedMemtableCount
-	minUrgentSublevels, maxUrgentSublevels = 3, 6
+	minUrgentSublevels, maxUrgentSublevels = 5, 8
 	minUrgentWrites, maxUrgentWrites       = 48_000, 96_000
 	// Compactions and sweeps may fall pendingWorkSlack times as far behind while they would delay an urgent flush, or requests that do not queue anyway.
 	pendingWorkSlack = 4
@@ -102,4 +114,17 @@ func (p *pendingWork) getWriteDelay(byteCount uint64) time.Duration {
 	}
 	delay := float64(byteCount) * float64(minDelayPerByte) * math.Exp2((memtableCount-delayedMemtableCount)*doublingsPerMemtable)
 	return time.Duration(min(delay, float64(maxWriteDelay)))
+}
+
+// getDepthDelay returns how long a writer that has committed entryCount entries should pause. It is 0 unless compactions are behind.
+func (p *pendingWork) getDepthDelay(entryCount int) time.Duration {
+	excessCount := p.sublevelCount.Load() - delayedSublevelCount
+	if excessCount < 0 || p.database.options.ManualFlush {
+		return 0
+	}
+	entryDelay := min(float64(minDelayPerEntry)*math.Exp2(float64(excessCount)/sublevelsPerDoubling), float64(maxDelayPerEntry))
+	if delay := time.Duration(float64(entryCount) * entryDelay); delay >= minDepthDelay {
+		return min(delay, maxWriteDelay)
+	}
+	return 0
 }

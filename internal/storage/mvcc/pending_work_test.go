@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftproof/driftproof/internal/base/hlc"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -51,6 +52,56 @@ func TestWritesAreDelayedOnlyWhileFlushesAreBehind(t *testing.T) {
 	require.True(t, wasUrgent.Load(), "no flush was paced with urgency 1")
 	require.Zero(t, f.pendingWork.getWriteDelay(valueBytes))
 	require.NoError(t, f.Close())
+}
+
+func TestBulkWritesAreDelayedOnlyWhileCompactionsAreBehind(t *testing.T) {
+	t.Parallel()
+	const bulkWriteCount = 200
+	resumeCompactions := make(chan struct{})
+	engine, err := Open(testDirectory, Options{FS: stalledCompactionFS{vfs.NewMem(), resumeCompactions}, Logger: slog.New(slog.DiscardHandler)})
+	require.NoError(t, err)
+	f, timestamp := &fixture{Engine: engine, t: t}, hlc.Timestamp(0)
+	// addSublevel returns the delay of its batch.
+	addSublevel := func(writeCount int) (delay time.Duration) {
+		f.SamplePendingWork()
+		timestamp++
+		f.write(func(batch *Batch) {
+			for index := range writeCount {
+				putVersion(batch, fmt.Sprint(index), timestamp, []byte("value"))
+			}
+			delay = batch.GetWriteDelay()
+		})
+		require.NoError(t, f.Flush())
+		return delay
+	}
+	for f.Metrics().Levels[0].Sublevels < delayedSublevelCount {
+		require.Zero(t, addSublevel(bulkWriteCount))
+	}
+	firstDelay := addSublevel(bulkWriteCount)
+	require.Positive(t, firstDelay)
+	require.Greater(t, addSublevel(bulkWriteCount), firstDelay)
+	for range 2 * delayedSublevelCount {
+		require.LessOrEqual(t, addSublevel(bulkWriteCount), bulkWriteCount*maxDelayPerEntry)
+	}
+	require.Zero(t, addSublevel(1))
+
+	close(resumeCompactions)
+	require.NoError(t, f.db.Compact(t.Context(), makeMetadataKey(tagFormat), makeTagRange(tagVersion).end, false))
+	require.Zero(t, addSublevel(bulkWriteCount))
+	require.NoError(t, f.Close())
+}
+
+// stalledCompactionFS blocks the output of compactions until resume is closed.
+type stalledCompactionFS struct {
+	vfs.FS
+	resume chan struct{}
+}
+
+func (fs stalledCompactionFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category == compactionCategory {
+		<-fs.resume
+	}
+	return fs.FS.Create(name, category)
 }
 
 func TestConcurrentFlushesDoNotBlockCommits(t *testing.T) {
