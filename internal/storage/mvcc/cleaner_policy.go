@@ -14,7 +14,7 @@ const (
 	busyStartRatio, idleStartRatio, idleEndRatio = 0.31, 0.16, 0.12
 	// Most values die soon after the retention, so each further byte of garbage saves copies. busyStartRatio rises to
 	// spaciousStartRatio as the headroom grows from tightHeadroom to spaciousHeadroom times the value files.
-	spaciousStartRatio, tightHeadroom, spaciousHeadroom = 0.5, 0.25, 1
+	spaciousStartRatio, tightHeadroom, spaciousHeadroom = 0.6, 0.25, 1.4
 	// On a full disk even those headers are worth a copy. A packed file has none, so that happens once.
 	fullStartRatio, fullEndRatio = fullGarbageRatio, fullGarbageRatio / 2
 	// After puts have resumed, that cycle still empties the files with minResumedRatio of garbage while headroom is urgently missing.
