@@ -82,7 +82,7 @@ func (o Options) getOpenValueFileCount() int { return o.MaxOpenFiles / 3 }
 
 func (o Options) getRelocationBytes() int64 { return o.MemoryBytes / 16 }
 
-func (o Options) getPredecessorBytes() int64 { return o.MemoryBytes / 10 }
+func (o Options) getPredecessorBytes() int64 { return o.MemoryBytes / 16 }
 
 // getMemtableBytes returns a sixth of the memory, since up to five memtables exist while flushes are behind.
 // A small budget gets up to a quarter, because flushes of less than 32 MiB cost much more CPU.
@@ -90,7 +90,7 @@ func (o Options) getMemtableBytes() int64 {
 	return min(max(o.MemoryBytes/6, min(o.MemoryBytes/4, 32<<20), 256<<10), 128<<20)
 }
 
-// makePebbleOptions returns the settings that journal/measurements/storage-tuning.md and journal/measurements/storage-write-cost.md measure.
+// makePebbleOptions returns the settings that storage-tuning.md, storage-write-cost.md and storage-structure.md in journal/measurements measure.
 func (e *Engine) makePebbleOptions() *pebble.Options {
 	memtableBytes := e.options.getMemtableBytes()
 	e.compactor.limits.Store(new(compactionLimits))
@@ -102,7 +102,7 @@ func (e *Engine) makePebbleOptions() *pebble.Options {
 		CacheSize:                   e.options.MemoryBytes - e.options.getPredecessorBytes(),
 		MemTableSize:                uint64(memtableBytes),
 		MemTableStopWritesThreshold: 4,
-		L0CompactionThreshold:       4,
+		L0CompactionThreshold:       8,
 		LBaseMaxBytes:               4 * memtableBytes,
 		L0StopWritesThreshold:       100,
 		MaxOpenFiles:                e.options.MaxOpenFiles - e.options.getOpenValueFileCount(),

@@ -26,11 +26,11 @@ import (
 const (
 	parcelTenantCount, parcelShardCount = 9000, 20
 	// A worker's cycle has about this many writes, and gets that miss the cache of newest versions.
-	parcelBatchWrites, parcelBatchGets = 12, 4
+	parcelBatchWrites, parcelBatchGets = 12, 2
 	// parcelScanBytes is what billing reads for each write that a replica applies.
 	parcelScanBytes = 930
 	// parcelEngineBytes is the engine's share of a node with 256 MiB.
-	parcelEngineBytes = 112 << 20
+	parcelEngineBytes = 96 << 20
 )
 
 // parcelLoad is what one node's engine sees of the parcel workload.
