@@ -37,7 +37,6 @@ type Reader struct {
 	checksumSequence uint64
 	pin              valuefile.Pin
 	deferred         deferredReads
-	blobs            blobBuffers
 	// isForeground is IsShortScan of the limit of the page in progress.
 	isForeground bool
 	key          []byte
@@ -54,7 +53,6 @@ func (e *Engine) NewReader() *Reader {
 	iterator, err := e.db.NewIter(&pebble.IterOptions{UseL6Filters: !e.pendingWork.exceedsFilterCache.Load()})
 	r := &Reader{engine: e, iterator: iterator, err: e.fail(err), proposalCount: proposalCount, checksumSequence: checksumSequence, pin: pin}
 	r.key = r.keyStorage[:0]
-	r.blobs.pool.InitPreallocated(r.blobs.storage[:])
 	return r
 }
 
@@ -66,7 +64,6 @@ func (r *Reader) Close() error {
 	iterator := r.iterator
 	r.iterator, r.err = nil, pebble.ErrClosed
 	r.engine.valueFiles.Unpin(&r.pin)
-	defer r.blobs.pool.Release()
 	return r.engine.fail(iterator.Close())
 }
 
@@ -100,7 +97,6 @@ func (r *Reader) admitValue(length int) (release func()) {
 func (r *Reader) fetchValue(iterator *pebble.Iterator) ([]byte, error) {
 	value := iterator.LazyValue()
 	defer r.admitValue(value.Len())()
-	r.blobs.bypassCache(value)
 	return iterator.ValueAndErr()
 }
 
