@@ -66,6 +66,8 @@ that a sweep was about to delete. Its threshold now rises to 50% as the free spa
 The goal of 1.3 bytes is still missed, and that of 1.5 for space now holds at best on a disk that needs it. The cleaner can only trade one for the other. Unused space is worth nothing,
 whereas the disk's bandwidth limits the rate at 6.5 KiB. The frames have twelve writes here, and a lightly loaded node [pads more](../measurements/real-shape.md#where-the-bytes-go).
 
+The threshold [later rose to 60%](../measurements/storage-structure.md#large-values), on a disk with 1.4 times the value files free.
+
 ## Left open
 
 - Every run had its data in the page cache. Cold reads, cold scans and a cleaner that reads from the disk were measured only in the failed attempts.

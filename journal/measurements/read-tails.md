@@ -61,4 +61,4 @@ Those six runs had a read p99 of 13.8, 11.4 and 10.9 ms at 9,000 a core, and 53,
 ## The next costs
 
 One profile of a three-core node at 12,500 a core, at 61 µs: workers 26%, Pebble's flushes and compactions 15%, the sweep 12%, scans 8%, socket writes 8%, log syncs 5%, and gets that miss the cache 4%.
-The busiest node used 2.2 to 2.4 cores at every rate from 9,000 to 12,500. Whether that is a backlog of background work or uneven placement was not traced.
+The busiest node used 2.2 to 2.4 cores at every rate from 9,000 to 12,500. [It is not placement](storage-structure.md#the-busiest-node-and-the-read-tail).
