@@ -51,8 +51,14 @@ func (c *Cache) newOwner() cacheOwner {
 }
 
 // get returns the key's version at timestamp at, and false if the cache does not know it.
-// The value is valid until the next change of the cache.
 func (c *Cache) get(owner cacheOwner, tenant keyspace.TenantID, key []byte, at hlc.Timestamp) (mvcc.Version, bool) {
+	version, isCached := c.findVersion(owner, tenant, key, at)
+	version.Value = bytes.Clone(version.Value)
+	return version, isCached
+}
+
+// findVersion is get with a value that is valid only until the next change of the cache.
+func (c *Cache) findVersion(owner cacheOwner, tenant keyspace.TenantID, key []byte, at hlc.Timestamp) (mvcc.Version, bool) {
 	entry, storedKey, value := c.log.findEntry(hashKey(tenant, key))
 	if entry == nil || entry.owner != owner || entry.tenant != tenant || !bytes.Equal(storedKey, key) {
 		return mvcc.Version{}, false

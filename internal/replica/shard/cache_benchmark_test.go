@@ -67,6 +67,6 @@ func BenchmarkCache(b *testing.B) {
 }
 
 func isCached(cache *Cache, owner cacheOwner, tenant keyspace.TenantID, key []byte) bool {
-	_, isFound := cache.get(owner, tenant, key, hlc.Max)
+	_, isFound := cache.findVersion(owner, tenant, key, hlc.Max)
 	return isFound
 }

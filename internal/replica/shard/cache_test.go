@@ -139,3 +139,18 @@ func TestEvictionOfUsedEntriesCopiesFewSegments(t *testing.T) {
 	cache.Trim()
 	require.LessOrEqual(t, cache.log.firstNumber, uint32(2*minFreedDivisor))
 }
+
+func TestValueOfAGetOutlivesItsSegment(t *testing.T) {
+	const owner, tenant, capacityBytes = 1, 7, 16 << 10
+	cache, key := NewCache(capacityBytes), []byte("key")
+	var values [][]byte
+	for index := range byte(200) {
+		cache.put(owner, hashKey(tenant, key), tenant, key, mvcc.Version{Timestamp: 1, Value: bytes.Repeat([]byte{index}, 500)})
+		version, _ := cache.get(owner, tenant, key, hlc.Max)
+		values = append(values, version.Value)
+		cache.Trim()
+	}
+	for index, value := range values {
+		require.Equal(t, bytes.Repeat([]byte{byte(index)}, 500), value)
+	}
+}

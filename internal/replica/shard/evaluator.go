@@ -56,7 +56,7 @@ func (e *evaluator) findCurrentVersion(tenant keyspace.TenantID, key []byte) (hl
 		case wire.MutationKind_MUTATION_KIND_REJECTED, wire.MutationKind_MUTATION_KIND_BATCH_RESULT:
 		}
 	}
-	switch version, isCached := e.host.Cache().get(e.cacheOwner, tenant, key, hlc.Max); {
+	switch version, isCached := e.host.Cache().findVersion(e.cacheOwner, tenant, key, hlc.Max); {
 	case !isCached:
 		return e.host.Reader().GetTimestamp(tenant, key)
 	case version.Deleted:

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"bytes"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -262,7 +261,6 @@ func (r *Replica) startRead(read Read) {
 func (r *Replica) startCachedGet(read Read) {
 	cache, owner, tenant, key := r.host.Cache(), r.leader.evaluator.cacheOwner, read.Call.tenant(), read.Call.Request.Key
 	if version, isCached := cache.get(owner, tenant, key, read.Timestamp); isCached {
-		version.Value = bytes.Clone(version.Value)
 		read.Call.Finish(read.describeVersion(version))
 		return
 	}
