@@ -27,6 +27,6 @@ A sweep stops while its garbage cannot be compacted and no space is left, so suc
 | Deleting differential snapshots, to shorten this area by about 250 lines | A full replica that cannot be removed [depends on snapshots](../bugs/full-follower-that-cannot-be-removed.md), and they were [three times slower](disk-space-allocator.md) without |
 
 **Cost.** Tables are at most 9 MiB on a volume of 4 to 100 GiB, and 24 MiB on one of 250 GiB. The effect on throughput was not measured.
-Large tables beyond the first 256 MiB keep their size until a compaction or the next start rewrites them. The eight files of the area have about 55 lines more than before.
+Large tables beyond the first 256 MiB keep their size until a compaction or the next start rewrites them. The eight files of the area have 1,249 lines, from 1,189, and their predecessors in `b6f5f55` had 1,192.
 
 **Tests.** `TestSweepWaitsWhileItsGarbageCannotBeCompacted` is new. `TestFlushWaitsForTheSpaceOfACompactionsOutput` now delays the deletion of a failed compaction's output, since no compaction keeps its output for a second any more.

@@ -133,10 +133,10 @@ func TestFullFollowerTakesTheBacklogOfALeaderThatReachesNoOtherVoter(t *testing.
 func TestNeededFollowerTakesASnapshotInPlaceOfABacklogThatDoesNotFit(t *testing.T) {
 	runScenario(t, retainingConfig, func(c *Cluster) {
 		client, tenant, lagging := isolateFollower(c)
-		require.True(c, client.Write(tenant, "large", Write{PaddingBytes: 3 << 20}).IsServed())
+		require.True(c, client.Write(tenant, "large", Write{PaddingBytes: 256 << 10}).IsServed())
 		require.True(c, client.Write(tenant, "large", Write{IsDelete: true}).IsServed())
 		require.True(c, isKeyRemovedWithin(c.Nodes[0], tenant, "large", 2*time.Minute))
-		defer reportFreeSpace(lagging, 3<<20, 10<<20)()
+		defer reportFreeSpace(lagging, 320<<10, 1<<20)()
 		c.HealNetwork()
 		c.Sleep(2 * time.Second)
 		c.Nodes[1].Kill()
