@@ -20,7 +20,9 @@ import (
 
 const (
 	// minPartCost takes a shard about as long to write as a split takes.
-	minPartCost  = 32 << 20
+	minPartCost = 32 << 20
+	// Three nodes write minMovedCost in about the time that the moves take.
+	minMovedCost = 1 << 30
 	partsPerNode = 2
 	replicaCount = 3
 	// The controller plans at least once in a second, so it has no move left once the shards have kept their nodes for settleTime.
@@ -111,7 +113,7 @@ func (j Job) splitRange(ctx context.Context, sections []Section, totalCost int64
 	}
 	j.Progress.Printf("Spreading the load over %d shards", len(parts))
 	startedAt := time.Now()
-	if err = j.splitAt(ctx, newStarts); err == nil && nodeCount > replicaCount {
+	if err = j.splitAt(ctx, newStarts); err == nil && nodeCount > replicaCount && totalCost >= minMovedCost {
 		err = j.waitForMoves(ctx, newStarts)
 	}
 	if err == nil {
