@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/client"
+	"github.com/driftproof/driftproof/internal/tools/backup"
+	"github.com/driftproof/driftproof/internal/tools/bulk"
 	"github.com/driftproof/driftproof/internal/tools/localcluster"
 )
 
@@ -72,4 +74,37 @@ func TestLargeFileKeepsTheOrderOfOneKey(t *testing.T) {
 
 	hidden := strings.Replace(records, "}\n", "}"+repeated+"\n", 1)
 	require.Contains(t, f.requireFailure("", "import", "--tenant", "acme", writeInput(t, hidden)), "line 1: the record's key is not between")
+}
+
+func TestFileThatChangesAfterItsVerificationIsRefused(t *testing.T) {
+	t.Parallel()
+	f, directory := startFixture(t, localcluster.Config{}), t.TempDir()
+	tenant := f.createTenant("acme", "key", "1")
+	f.runBackup(directory)
+	f.put(tenant, "key", "2")
+	f.runBackup(directory)
+	source, err := backup.OpenTenant(t.Context(), directory, 0, "acme", 0)
+	require.NoError(t, err)
+	paths, err := filepath.Glob(filepath.Join(directory, "*", "data-00"))
+	require.NoError(t, err)
+	job := bulk.Job{Cluster: f.store, Timeout: waitTimeout}
+	job.Progress = bulk.StartProgress(progressHook(func() { require.NoError(t, os.Rename(paths[0], paths[1])) }), false)
+	defer job.Progress.Stop()
+	_, err = source.RestoreAs(t.Context(), job, "copy", waitTimeout)
+	require.ErrorContains(t, err, "has changed since its verification")
+}
+
+// A page without items ends after 8 requests, which visit 20,000 keys each at most.
+func TestIdleCursorOfALargeTenantTakesOnePage(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Config{NodeCount: 1})
+	tenant := f.createTenant("acme")
+	f.requireSuccess(makeRecords(2*spreadRecordCount, 1), "import", "--tenant", "acme", "-")
+	f.restartAll(func(*localcluster.Node) error { return nil }) // This flushes the memtables, which have no filter.
+	_, cursor, err := scanWithCursor(t.Context(), tenant, "")
+	require.NoError(t, err)
+	page, err := tenant.ScanPage(t.Context(), client.ScanQuery{Cursor: cursor})
+	require.NoError(t, err)
+	require.Empty(t, page.Items)
+	require.Empty(t, page.NextPageToken)
 }

@@ -55,3 +55,12 @@ func TestFollowerReadsAvoidAReplicaOnlyWhileItIsSlowerThanTheOthers(t *testing.T
 	recordSlowRead(3)
 	require.Equal(t, []keyspace.NodeID{1, 2, 3}, listSelected(now))
 }
+
+func TestScansWithChecksumsOfOneShardGoToOneReplica(t *testing.T) {
+	router, caller := newTestRouter(playScript(wire.Code_CODE_OK))
+	for range 20 {
+		request := &wire.Request{Operation: wire.Operation_OPERATION_SCAN, TenantId: uint64(testTenant), At: 1, AllowFollower: true, WithChecksums: true}
+		require.NoError(t, router.Do(t.Context(), request).Err())
+	}
+	require.Len(t, slices.Compact(caller.addresses), 1)
+}
