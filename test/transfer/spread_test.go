@@ -95,16 +95,26 @@ func TestFileThatChangesAfterItsVerificationIsRefused(t *testing.T) {
 }
 
 // A page without items ends after 8 requests, which visit 20,000 keys each at most.
-func TestIdleCursorOfALargeTenantTakesOnePage(t *testing.T) {
+func TestSecondChecksumOfALargeTenantTakesOnePage(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, localcluster.Config{NodeCount: 1})
 	tenant := f.createTenant("acme")
 	f.requireSuccess(makeRecords(2*spreadRecordCount, 1), "import", "--tenant", "acme", "-")
-	f.restartAll(func(*localcluster.Node) error { return nil }) // This flushes the memtables, which have no filter.
-	_, cursor, err := scanWithCursor(t.Context(), tenant, "")
-	require.NoError(t, err)
-	page, err := tenant.ScanPage(t.Context(), client.ScanQuery{Cursor: cursor})
-	require.NoError(t, err)
-	require.Empty(t, page.Items)
-	require.Empty(t, page.NextPageToken)
+	at := f.put(tenant, "last", "value")
+	require.NoError(t, f.Nodes[0].Stop()) // This flushes the memtables, which have no filter.
+	require.NoError(t, f.Nodes[0].Restart())
+	require.NoError(t, f.WaitUntilServing(t.Context()))
+	readChecksum := func() (checksum uint64, pageCount int) {
+		for query := (client.ScanQuery{UncheckedSince: at}); pageCount == 0 || query.PageToken != ""; pageCount++ {
+			page, err := tenant.ScanPage(t.Context(), query, client.WithChecksums())
+			require.NoError(t, err)
+			checksum, query.PageToken = checksum+page.SinceChecksum, page.NextPageToken
+		}
+		return checksum, pageCount
+	}
+	expected, firstPageCount := readChecksum()
+	require.Greater(t, firstPageCount, 1)
+	checksum, pageCount := readChecksum()
+	require.Equal(t, expected, checksum)
+	require.Equal(t, 1, pageCount)
 }
