@@ -79,7 +79,7 @@ func (l *loader) loadSection(ctx context.Context, section Section) {
 
 func (l *loader) startBatches(ctx context.Context, section Section, writes []Write) error {
 	for len(writes) > 0 {
-		batch := writes[:l.countBatch(writes)]
+		batch := writes[:countFullBatch(writes)]
 		writes = writes[len(batch):]
 		cost := ComputeCost(len(batch), sumBytes(batch))
 		if l.getFailure() != nil {

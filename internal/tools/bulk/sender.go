@@ -76,9 +76,14 @@ type sender struct {
 	lastSentLine int64
 }
 
-// countBatch returns how many of writes fit the next batch.
+// countBatch returns how many of writes to send now.
 func (s *sender) countBatch(writes []Write) int {
-	writes, byteCount := writes[:min(len(writes), int(max(s.admittedCount.Load(), 1)), wire.MaxBulkWriteLength)], 0
+	return countFullBatch(writes[:min(len(writes), int(max(s.admittedCount.Load(), 1)))])
+}
+
+// countFullBatch returns how many of writes fit one request.
+func countFullBatch(writes []Write) int {
+	writes, byteCount := writes[:min(len(writes), wire.MaxBulkWriteLength)], 0
 	for index := range writes {
 		if byteCount += writes[index].measure(); byteCount > wire.BulkWriteTargetBytes {
 			return max(index, 1)
