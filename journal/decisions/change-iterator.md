@@ -23,11 +23,11 @@ Versions are stored newest first, and a watch needs them oldest first. The forwa
 | Where the changes are | With the property | Without |
 | --- | --- | --- |
 | In the memtable, or flushed | 0.4 to 0.8 ms | 3.5 to 5.3 s (by the scan with checksums) |
-| Compacted into the last level, one in each of 1,000 blocks | 23 to 44 ms; 45 to 57 ms for the slowest of each run | 3.5 to 7.2 s |
+| Compacted into the last level, one in each of 1,000 blocks | 23 to 60 ms; 45 to 78 ms for the slowest of each run | 3.4 to 7.2 s |
 
 | Cost of the property, in alternating runs | With | Without |
 | --- | --- | --- |
-| CPU of the load with its flushes and compactions, µs a key | WITHCPU | WITHOUTCPU |
+| CPU of the load with its flushes and compactions, µs a key | 3.53, 2.93, 2.91 | 3.43, 2.97, 3.10 |
 | Index blocks, bytes a key | 1.31 | 0.90 |
 
 The CPU cost is below the noise. The indexes grow by 44%, which matters once they outgrow the block cache. An interval in milliseconds would save about a quarter of that (reasoned, not built).
@@ -50,8 +50,8 @@ added before the reader opened its view. It is computed again after about 10,000
 
 | | Every key | Cached |
 | --- | --- | --- |
-| The benchmark's scan with checksums, changes flushed | 4.7 to 8.9 s | 22 to 33 ms |
-| The same, compacted | | 45, 48 and 137 ms |
+| The benchmark's scan with checksums, changes flushed | 4.7 to 8.9 s | 22 to 37 ms |
+| The same, compacted | | 45, 48, 101 and 137 ms |
 | `backup` of 1,000 changes among 3 million keys, three nodes | 1.16 s and 2.1 s of the nodes' CPU, once after a restart | 0.10 to 0.32 s and 0.1 to 0.3 s, in seven runs |
 
 **A wrong guess.** The cache needs the same replica each time. The first rule took the candidate at the shard's ID modulo their number, but the router sorts the candidates by latency. A test of 20 scans found that, and the rule is now a rendezvous hash.
