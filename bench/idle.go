@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/driftproof/driftproof/client"
 	"github.com/driftproof/driftproof/internal/testing/faults"
 )
 
@@ -58,7 +60,7 @@ func (b *idleBenchmark) run(ctx context.Context) (err error) {
 	fmt.Printf("cold_start_seconds=%.2f\n", b.target.startupTime.Seconds())
 	return b.runWithProbes(ctx, b.target, func(probes []*probe) error {
 		b.probes = probes
-		for _, phase := range []func(context.Context) error{b.measureIdle, b.measureColdRequests, b.measureReadOnly, b.measureStall, b.measureRestart} {
+		for _, phase := range []func(context.Context) error{b.measureIdle, b.measureColdRequests, b.measureWatched, b.measureReadOnly, b.measureStall, b.measureRestart} {
 			if err := phase(ctx); err != nil {
 				return err
 			}
@@ -134,6 +136,33 @@ func (b *idleBenchmark) measureColdRequests(ctx context.Context) error {
 		printLatencies(request.name, latencies)
 	}
 	return nil
+}
+
+// measureWatched watches all tenants. The rates include the start of the watch.
+func (b *idleBenchmark) measureWatched(ctx context.Context) error {
+	store, err := client.Connect(ctx, b.target.endpoints)
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	return b.reportRates(ctx, "watched", func() error {
+		watching, stop := context.WithCancel(ctx)
+		defer stop()
+		watches, started, ended := &watchSet{}, make(chan struct{}), make(chan error, 1)
+		watches.isMeasuring.Store(true)
+		go func() {
+			events := store.Watch(watching, client.WatchQuery{StartTimeout: watchStartTimeout})
+			ended <- watches.consume(watching, events, &watches.allEventCount, nil, sync.OnceFunc(func() { close(started) }))
+		}()
+		<-started
+		busyCores, err := measureBusyCores(ctx, b.target.listPIDs(), b.duration)
+		stop()
+		if err := errors.Join(err, <-ended); err != nil {
+			return err
+		}
+		fmt.Printf("watched_cpu_percent_worst_node=%.1f\nwatched_lag_ms_worst=%.0f\n", 100*slices.Max(busyCores), toMilliseconds(watches.maxLag))
+		return nil
+	})
 }
 
 // measureReadOnly reads all shards in turn, in a closed loop.
