@@ -71,20 +71,15 @@ func serveWatch(ctx context.Context, config *Config, memory *callMemory, request
 		case <-ctx.Done():
 		}
 	}()
-	principal, polls := auth.GetPrincipal(ctx), &pollMemory{call: memory, pages: map[*admission.Reservation]bool{}}
+	polls := &pollMemory{call: memory, pages: map[*admission.Reservation]bool{}}
 	consumer := kvclient.Consumer{Reserve: polls.reserve, Deliver: func(events []kvclient.Event) error {
-		if principal != nil {
-			if err := principal.CheckRevocation(); err != nil {
-				return err
-			}
-		}
 		isSending.Store(true)
 		defer isSending.Store(false)
 		defer admission.WatchTransfer(memory.connection.GetSentBytes, polls.isNeeded, memory.connection.Abort)()
 		return send(events)
 	}}
 	ctx = kvclient.WithReservation(ctx, nil) // The call would keep each result until its end.
-	if session := principal.NewSession(db, request.after); request.tenant == "" {
+	if session := auth.GetPrincipal(ctx).NewSession(db, request.after); request.tenant == "" {
 		err = session.Watch(ctx, request.query, consumer)
 	} else {
 		err = session.Tenant(request.tenant, request.tenantID).Watch(ctx, request.query, consumer)

@@ -137,3 +137,16 @@ func TestTenantTokenWatchesNoOtherTenantOfItsName(t *testing.T) {
 	code, _ := f.sendHTTP(f.Nodes[0], firstToken, "POST "+ownPath+"/watch {}")
 	require.Equal(t, "tenant_not_found", code)
 }
+
+func TestRevocationEndsAWatchOfAllTenants(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Config{NodeCount: 1})
+	own := f.createTenant("own")
+	credentials, id := f.createToken(client.RoleReadAll, "")
+	stream := f.openWatch(credentials, "/v1/watch", "{}")
+	_, err := f.admin.RevokeTokenAndConfirm(f.ctx, id)
+	require.NoError(t, err)
+	f.putKey(own, "after")
+	require.Equal(t, unauthenticated, stream.SkipResolved().Code)
+	stream.RequireEnd()
+}
