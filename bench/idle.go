@@ -60,7 +60,7 @@ func (b *idleBenchmark) run(ctx context.Context) (err error) {
 	fmt.Printf("cold_start_seconds=%.2f\n", b.target.startupTime.Seconds())
 	return b.runWithProbes(ctx, b.target, func(probes []*probe) error {
 		b.probes = probes
-		for _, phase := range []func(context.Context) error{b.measureIdle, b.measureColdRequests, b.measureWatched, b.measureReadOnly, b.measureStall, b.measureRestart} {
+		for _, phase := range []func(context.Context) error{b.measureIdle, b.measureWatched, b.measureColdRequests, b.measureReadOnly, b.measureStall, b.measureRestart} {
 			if err := phase(ctx); err != nil {
 				return err
 			}
@@ -114,7 +114,7 @@ func (b *idleBenchmark) measureIdle(ctx context.Context) error {
 	})
 }
 
-// measureColdRequests sends one request to each of some shards that have had none since before the idle phase.
+// measureColdRequests sends one request to each of some shards that have had none for --duration.
 func (b *idleBenchmark) measureColdRequests(ctx context.Context) error {
 	sampleCount := min(maxColdSampleCount, len(b.probes)/2)
 	if sampleCount == 0 {
@@ -138,14 +138,14 @@ func (b *idleBenchmark) measureColdRequests(ctx context.Context) error {
 	return nil
 }
 
-// measureWatched watches all tenants. The rates include the start of the watch.
+// measureWatched watches all tenants, and then lets the shards become idle again. The rates include the start of the watch.
 func (b *idleBenchmark) measureWatched(ctx context.Context) error {
 	store, err := client.Connect(ctx, b.target.endpoints)
 	if err != nil {
 		return err
 	}
 	defer store.Close()
-	return b.reportRates(ctx, "watched", func() error {
+	err = b.reportRates(ctx, "watched", func() error {
 		watching, stop := context.WithCancel(ctx)
 		defer stop()
 		watches, started, ended := &watchSet{}, make(chan struct{}), make(chan error, 1)
@@ -163,6 +163,7 @@ func (b *idleBenchmark) measureWatched(ctx context.Context) error {
 		fmt.Printf("watched_cpu_percent_worst_node=%.1f\nwatched_lag_ms_worst=%.0f\n", 100*slices.Max(busyCores), toMilliseconds(watches.maxLag))
 		return nil
 	})
+	return errors.Join(err, sleep(ctx, b.duration))
 }
 
 // measureReadOnly reads all shards in turn, in a closed loop.

@@ -37,10 +37,16 @@ The price is a request for each batch of events. The leader keeps one second of 
 
 A leader from before the upgrade has no lineage, and logs one entry at its first poll. The ID is a hash of the run's boot ID, the shard, the term and the sequence. A term alone repeats after a rollback (`ID_FROM_TERM`).
 
+## Measurements
+
+[Performance](../../docs/performance.md#watches) has the results. At first only the polls that had returned events were aligned to `max_delay`. Beside `parcel`, watches then cost 8 to 15% of the CPU and raised the current read p99 to 14 to 19 ms.
+The next run aligned every waiting poll, and also collected the load generator's garbage less often, so it does not show which of the two helped.
+
 ## Wrong guesses
 
 - The first watch of idle shards logged one entry on each, although no poll asks for a watermark. The cause was the timestamp read that finds the present, which now has `ignores_watermark`.
 - Removing the poll's own `acquire` failed no test at first, because the next poll passes its `since` through the ceiling a moment later. The scenario now pauses the consumer before the transfer.
+- A check of the token before each delivery failed no test when removed, because every poll is already authorized when it is sent and when it returns. It was deleted.
 - Random seeds found `tenant_deleted` below the starting timestamp, for a watch that began after the fence.
 
 ## Left out
