@@ -18,7 +18,7 @@ Any other failure of the first write, such as an unreachable node, releases the 
 | --- | --- |
 | Before | 400 of 1,388 |
 | The newest connection first, once all have waited for half of their timeout | 768 of 1,690 |
-| Also one deciding node | 1,060 of 1,062 |
+| Also one deciding node | 1,060 of 1,062, and 192 of 234 on a host with a load average of 70 |
 
 The model in `TestOverloadedNodesCompleteTheBatchesThatTheyShare` has two nodes. These are its complete and partial batches with one key on the first node:
 

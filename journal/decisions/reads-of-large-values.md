@@ -32,7 +32,7 @@ Asking for every length first was rejected on paper, because each large get woul
 
 ## The largest gRPC batches
 
-`TestLargestGRPCBatchesStayWithinMemory` stayed at 232 MiB for its five minutes. It now has a retention of 5 s: with the default it wrote 11 GB in 45 s, and so could fill the disk and stop its own load.
+`TestLargestGRPCBatchesStayWithinMemory` stayed at 232 and 219 MiB in two runs of five minutes. It now has a retention of 5 s: with the default it wrote 11 GB in 45 s, and so could fill the disk and stop its own load.
 The build before these changes fails it with that retention too, at 300 MiB. With the gate, the smaller steps and the default retention, one run reached 279.
 
 ## Limiters that stay

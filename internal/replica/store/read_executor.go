@@ -29,7 +29,7 @@ func newReadExecutor(s *Store) *readExecutor {
 		engine:        s.config.Engine,
 		check:         s.check,
 		getPool:       task.NewPool(s.tasks, getTasksPerWorker*s.config.WorkerCount),
-		largeGetPool:  task.NewPool(s.tasks, s.config.WorkerCount),
+		largeGetPool:  task.NewPool(s.tasks, getTasksPerWorker*s.config.WorkerCount),
 		shortScanPool: task.NewPool(s.tasks, s.config.WorkerCount),
 		fetchPool:     task.NewPool(s.tasks, fetchTasksPerWorker*s.config.WorkerCount),
 		scanPool:      task.NewPool(s.tasks, s.config.WorkerCount),
