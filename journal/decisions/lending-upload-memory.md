@@ -28,6 +28,7 @@ hold at most half of the queue. The head then waits only for earlier holders, as
 
 In virtual time, on the queue of a 256MiB node, two tenants upload 4 MiB in 32 s. They hold 0.5, 2 and 8 MiB in turn instead of 16, and a third tenant's largest put waits at none of these stages (`TestSlowUploadsHoldOnlyTheirBuffers`).
 `TestPartialUploadsDoNotDeadlock` completes 60 random uploads without any timeout.
+On one real node of 256MiB, beside two tenants' uploads of 4 MB at 300 KiB/s, a third tenant's two puts of 4 MiB took 26 and 78 ms. Before, both got 429 after 4.5 s. The uploads took 13 s either way.
 
 A request above 256 KiB is copied a third more. A gRPC put of 4 MiB takes three round trips for its flow control instead of one. Neither was measured.
 An upload that stalls after a quarter of its bytes holds its whole length, which is a third to a half of its charge, until it is aborted after 5 s.
