@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/driftproof/driftproof/internal/base/keyspace"
@@ -59,7 +60,7 @@ func (p *planner) startMove(shard *ShardView, members []*nodeLoad, startsCooldow
 }
 
 // splitMovingShard ends the move of a shard that has become too hot for any node, by a split. Its copies would be slow, because their
-// sender is saturated, and would relieve nothing. A learner leaves first. The halves are free to move to different nodes.
+// sender is saturated, and would relieve nothing. A learner leaves first.
 func (p *planner) splitMovingShard(shard *ShardView) {
 	key := shard.Load.findMiddleKey()
 	if shard.Destination == nil || key == nil || shard.Load.Rate <= max(p.Policy.BusyRate, hotRateRatio*max(p.meanRate, shard.Nodes.relievedRate)) {
@@ -67,7 +68,7 @@ func (p *planner) splitMovingShard(shard *ShardView) {
 	}
 	switch changing := findChangingReplica(shard.Descriptor); {
 	case changing == nil:
-		p.emit(shard, Action{Operation: wire.Operation_OPERATION_SPLIT, SplitKey: key, EndsCooldown: true})
+		p.emit(shard, Action{Operation: wire.Operation_OPERATION_SPLIT, SplitKey: key})
 	case changing.Role == wire.Role_ROLE_LEARNER:
 		p.emitChange(shard, 0, changing.Node())
 	}
@@ -86,7 +87,8 @@ func (p *planner) continueMove(shard *ShardView) {
 	}
 	var add, remove keyspace.NodeID
 	bestRank := -1
-	for _, target := range shard.members {
+	// The first to be added gets the leadership.
+	for _, target := range slices.SortedStableFunc(slices.Values(shard.members), func(a, b *nodeLoad) int { return cmp.Compare(a.getLevel(), b.getLevel()) }) {
 		for _, replica := range shard.Descriptor.Replicas {
 			if shard.Descriptor.FindByNode(target.ID) != nil || slices.Contains(shard.Destination, replica.Node()) {
 				continue
@@ -105,6 +107,9 @@ func (p *planner) continueMove(shard *ShardView) {
 		}
 	}
 	if add != 0 {
+		p.addLeaderLoad(shard, -1)
+		shard.Incoming = add
+		p.addLeaderLoad(shard, 1)
 		p.emitChange(shard, add, remove)
 	}
 }
