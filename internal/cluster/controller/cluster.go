@@ -78,8 +78,8 @@ type nodeEntry struct {
 	returnedAt time.Time
 	// silentFor and healthyFor grow by planning intervals, so a pause of this process adds nothing.
 	silentFor, healthyFor time.Duration
-	// meter is zero for a node that is not live.
-	meter placement.NodeMeter
+	// utilization is the average of placement.EstimateUtilization over utilizationPeriod, or 0 for a node that is not live.
+	utilization placement.Utilization
 	// isFilling is set from the time that the node is empty, dead or leaving until it has its share of the replicas.
 	isFilling bool
 }

@@ -126,36 +126,3 @@ func TestRecentKeysAreRelievedOnUnequalNodes(t *testing.T) {
 	t.Logf("%.2f%% refused after 30 s", 100*refusedCount/requestCount)
 	require.Less(t, refusedCount/requestCount, 0.001)
 }
-
-// runLargestTenant loads the largest tenant of parcel on 60 contended machines, and returns the totals from 30 s to 120 s of its requests.
-func runLargestTenant(t *testing.T, insertRate float64, seed uint64) modelTotals {
-	const keyCount, tenantKeyCount, loadSeconds, rate = 3.7e6 * 400, 3.7e6, 60, 81e3
-	m := newTimedModel(t, modelWorkload{
-		zoneSize: 20, shardCount: 400, nodeCapacity: 7500, isContended: true, copyContention: 0.5, keyCount: keyCount, loadSeconds: loadSeconds, insertRate: insertRate,
-		computeRateBelow: func(number, seconds float64) float64 {
-			age := max(math.Floor(keyCount+insertRate*seconds)-number, 0) / tenantKeyCount
-			if seconds < loadSeconds {
-				return min(rate, 18e3*math.Exp(seconds/20)) * max(0, 1-age)
-			}
-			return rate * (0.2*max(0, 1-age) + 0.8*math.Exp(-10*age))
-		},
-	})
-	m.drawContention(rand.New(rand.NewPCG(seed, 1)))
-	m.run((loadSeconds + 30) * time.Second)
-	return m.run(90 * time.Second)
-}
-
-// The insert rate is that of parcel's defaults.
-func TestLargestTenantAvoidsContendedMachines(t *testing.T) {
-	if testing.Short() {
-		t.Skip("-short omits tests that take many CPU seconds")
-	}
-	const seedCount, insertRate = 3, 1420
-	var requestCount, refusedCount float64
-	for seed := range uint64(seedCount) {
-		totals := runLargestTenant(t, insertRate, seed)
-		t.Logf("%.4f%% refused, actions %v", 100*totals.refusedCount/totals.requestCount, totals.actionCounts)
-		requestCount, refusedCount = requestCount+totals.requestCount, refusedCount+totals.refusedCount
-	}
-	require.Less(t, refusedCount/requestCount, 0.0003)
-}

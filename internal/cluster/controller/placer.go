@@ -20,6 +20,8 @@ const (
 	pendingTimeout = 5 * time.Second
 	// idlePlanInterval separates planning passes while nothing changes.
 	idlePlanInterval = 5 * time.Second
+	// utilizationPeriod is that of a node's average.
+	utilizationPeriod = time.Second
 )
 
 // placer runs the planner on a cluster: it decides when a pass is due, builds its input and records its actions. It does no I/O.
@@ -69,7 +71,9 @@ func (p *placer) markPending(actions []placement.Action, now time.Time) {
 		entry.pending, entry.pendingUntil = planned, now.Add(pendingTimeout)
 		entry.move.SetDestination(planned.Destination, now)
 		if planned.StartsCooldown {
-			entry.moveBackoff.ObserveMove(now, c.policy.MoveCooldown)
+			entry.movedAt = now
+		} else if planned.EndsCooldown {
+			entry.movedAt = time.Time{}
 		}
 		switch planned.Operation {
 		case wire.Operation_OPERATION_CHANGE_REPLICAS:
@@ -102,13 +106,13 @@ func (p *placer) preparePass(now time.Time, elapsed time.Duration) (input placem
 	for _, entry := range c.nodes {
 		if entry.isLive(now) {
 			entry.healthyFor += elapsed
+			entry.utilization.AddSample(placement.EstimateUtilization(entry.report.Metrics), min(1, float64(elapsed)/float64(utilizationPeriod)))
 			liveCount++
 		} else {
-			entry.silentFor, entry.healthyFor, entry.meter = min(entry.silentFor+elapsed, max(c.repairDelay, startTimeout)), 0, placement.NodeMeter{}
+			entry.silentFor, entry.healthyFor, entry.utilization = min(entry.silentFor+elapsed, max(c.repairDelay, startTimeout)), 0, placement.Utilization{}
 		}
 		c.updateInactivity(entry)
 	}
-	p.updateMeters(now, elapsed)
 	nodes := p.buildNodeViews(now)
 	if !c.hasChanged && slices.Equal(nodes, p.plannedNodes) && now.Sub(p.plannedAt) < idlePlanInterval {
 		return placement.Input{}, false
@@ -121,54 +125,23 @@ func (p *placer) preparePass(now time.Time, elapsed time.Duration) (input placem
 	}
 	c.meanRate = totalRate / float64(max(liveCount, 1))
 	c.hasChanged, p.plannedNodes, p.plannedAt = false, nodes, now
-	meters := make(map[keyspace.NodeID]*placement.NodeMeter, len(nodes))
+	measured := make(map[keyspace.NodeID]placement.MeasuredNode, len(nodes))
 	for _, node := range nodes {
-		if node.State != placement.NodeDead {
-			meters[node.ID] = &c.nodesByID[node.ID].meter
+		if entry := c.nodesByID[node.ID]; node.State != placement.NodeDead {
+			measured[node.ID] = placement.MeasuredNode{Metrics: entry.report.GetMetrics(), Utilization: entry.utilization}
 		}
 	}
 	for _, shard := range c.shards {
 		if shard.load.Rate > c.policy.GetColdRate(c.meanRate) {
 			shard.activeAt = now
 		}
-		shard.history.ObserveNodes(placement.MeasureReplicaSet(shard.route.Shard, meters), now)
+		shard.history.ObserveNodes(placement.MeasureReplicaSet(shard.route.Shard, measured, c.meanRate), now)
 		shard.isPresplit = shard.isPresplit && shard.load.Rate < c.policy.GetLowLoadRate() && shard.load.SizeBytes <= c.policy.GetCheapCopyBytes()
 		if shard.move.Destination != nil && (shard.move.HasTimedOut(now) || p.isMoveOver(shard, now)) {
 			shard.move.Destination = nil
 		}
 	}
 	return p.buildInput(nodes, now), true
-}
-
-func (p *placer) updateMeters(now time.Time, elapsed time.Duration) {
-	c := p.cluster
-	samples := make(map[keyspace.NodeID]*placement.NodeSample, len(c.nodes))
-	for _, entry := range c.nodes {
-		if entry.isLive(now) {
-			samples[keyspace.NodeID(entry.node.Id)] = &placement.NodeSample{Metrics: entry.report.Metrics, IsCopying: entry.isFilling || entry.report.CatchingUp}
-		}
-	}
-	for _, shard := range c.shards {
-		if shard.load.Rate == 0 || shard.route.Shard.ID() == keyspace.CatalogShard {
-			continue
-		}
-		for _, replica := range shard.route.Shard.Replicas {
-			if sample := samples[replica.Node()]; sample != nil {
-				sample.ReplicaRate += shard.load.Rate
-				if replica.NodeId == shard.route.LeaderNodeId {
-					sample.LeaderRate += shard.load.Rate
-				}
-			}
-		}
-	}
-	meters := make([]*placement.NodeMeter, 0, len(samples))
-	for _, entry := range c.nodes {
-		if sample := samples[keyspace.NodeID(entry.node.Id)]; sample != nil {
-			entry.meter.SetSample(*sample)
-			meters = append(meters, &entry.meter)
-		}
-	}
-	placement.UpdateMeters(meters, elapsed)
 }
 
 // recordFilling takes the nodes of a placement.Input that placement.PlanActions has updated.
@@ -192,7 +165,6 @@ func (p *placer) isMoveOver(shard *shardEntry, now time.Time) bool {
 	}
 	if hasArrived {
 		shard.transferredAt = time.Time{}
-		shard.history.ObserveMove()
 	}
 	return hasArrived
 }

@@ -15,11 +15,10 @@ type shardEntry struct {
 	// load is the last measurement by any leader or, right after a split, an estimate.
 	load placement.ShardLoad
 	// pending is the last action, until its effect is seen or pendingUntil has passed.
-	pending       placement.Action
-	pendingUntil  time.Time
-	move          placement.MoveOperator
-	moveBackoff   placement.MoveBackoff
-	transferredAt time.Time
+	pending                placement.Action
+	pendingUntil           time.Time
+	move                   placement.MoveOperator
+	movedAt, transferredAt time.Time
 	// activeAt is the last time that the shard was not cold, changed its span or began a merge.
 	activeAt time.Time
 	history  placement.LoadHistory

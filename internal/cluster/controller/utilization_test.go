@@ -70,47 +70,21 @@ func TestBurstOnBusyNodesCountsOnlyIfItLasts(t *testing.T) {
 	require.EqualValues(t, 800, reportRates(0, 300, 800, 800))
 }
 
-// countMoves returns the changes of replicas in two minutes. The first of two replica sets has firstRate for each of its shards, and the second 100.
-func countMoves(t *testing.T, firstRate float64, getMachineUtilization func(node uint64) float32) (moveCount int) {
-	plan := makePlan(t, 60, 2, 2, 2)
-	c, reports, now := loadPlan(plan, 1), makeReports(plan), startTime
-	for _, report := range reports {
-		report.Metrics = &wire.NodeMetrics{CpuUtilization: 0.3, MachineUtilization: getMachineUtilization(report.Node.Id)}
-		for _, served := range report.Serving {
-			served.Load = &wire.ShardLoad{RequestRate: 100, SizeBytes: new(uint64(0))}
-			if served.Route.Shard.FindByNode(1) != nil {
-				served.Load.RequestRate = firstRate
-			}
+func TestOtherWorkOnTheCoresMakesOnlyHotNodesBusy(t *testing.T) {
+	for operationRate, expected := range map[float32]bool{1200: false, 1400: true} {
+		plan := makePlan(t, 1, 1, 1, 1)
+		c, reports, now := loadPlan(plan, 1), makeReports(plan), startTime
+		for _, report := range reports {
+			report.Metrics = &wire.NodeMetrics{CpuUtilization: 0.3, MachineUtilization: 0.8, OperationRate: operationRate}
 		}
+		for range 30 {
+			now = now.Add(time.Second)
+			sendReports(t, c, now, reports...)
+			c.shards[1].recordLoad(&wire.ShardLoad{RequestRate: 3000}, now, placement.DefaultTransferCooldown)
+			newPlacer(c).preparePass(now, time.Second)
+		}
+		require.Equal(t, expected, newPlacer(c).buildShardView(c.shards[1], now).BusyFor > 0)
 	}
-	for range 120 {
-		now = now.Add(time.Second)
-		sendReports(t, c, now, reports...)
-		input, _ := newPlacer(c).preparePass(now, time.Second)
-		for _, planned := range placement.PlanActions(input) {
-			if planned.Operation == wire.Operation_OPERATION_CHANGE_REPLICAS {
-				require.NotNil(t, planned.Descriptor.FindByNode(1), "a shard moves to the first replica set")
-				moveCount++
-			}
-		}
-		newPlacer(c).recordFilling(input.Nodes)
-	}
-	return moveCount
-}
-
-func TestOtherWorkOnAllMachinesMovesShardsOnlyOffHotNodes(t *testing.T) {
-	getUtilization := func(uint64) float32 { return 0.8 }
-	require.Zero(t, countMoves(t, 150, getUtilization), "1.2 times the mean rate")
-	require.NotZero(t, countMoves(t, 240, getUtilization), "1.4 times the mean rate")
-}
-
-func TestOtherWorkOnOneMachineMovesItsShards(t *testing.T) {
-	require.NotZero(t, countMoves(t, 100, func(node uint64) float32 {
-		if node == 1 {
-			return 0.95
-		}
-		return 0.6
-	}))
 }
 
 func TestDeadMemberIsNoSpareCapacity(t *testing.T) {

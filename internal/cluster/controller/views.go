@@ -52,8 +52,7 @@ func (p *placer) buildNodeView(n *nodeEntry, now time.Time) placement.NodeView {
 		view.IsClockUnhealthy, view.IsDiskFull = !n.report.ClockHealthy, n.report.DiskFull
 		view.IsDegraded, view.IsCatchingUp = n.report.Metrics.GetDegradation() != nil, n.report.CatchingUp
 		view.AvailableBytes = (n.report.Metrics.GetDisk().GetAvailableBytes() + spaceStepBytes - 1) / spaceStepBytes * spaceStepBytes
-		view.Utilization = math.Round(n.meter.GetProcessUtilization()*utilizationSteps) / utilizationSteps
-		view.Slowdown = 1 - n.meter.GetSpeed()
+		view.Utilization = math.Round(n.utilization.Process*utilizationSteps) / utilizationSteps
 		view.IsSettled = n.report.ClockHealthy && n.healthyFor >= settleDelay
 	case n.isRetired:
 		view.State = placement.NodeRetired
@@ -82,7 +81,7 @@ func (p *placer) buildShardView(entry *shardEntry, now time.Time) placement.Shar
 	view := placement.ShardView{
 		Descriptor: descriptor, Leader: cmp.Or(keyspace.NodeID(entry.route.LeaderNodeId), descriptor.Replicas[0].Node()),
 		Destination: entry.move.Destination, Load: entry.load, IsCold: now.Sub(entry.activeAt) >= c.policy.MergeDelay,
-		WasMoved: entry.moveBackoff.IsActive(now) && !entry.isPresplit, IsPresplit: entry.isPresplit,
+		WasMoved: now.Sub(entry.movedAt) < c.policy.MoveCooldown && !entry.isPresplit, IsPresplit: entry.isPresplit,
 		WasTransferred: now.Sub(entry.transferredAt) < c.policy.TransferCooldown, BusyFor: entry.history.GetBusyDuration(now), Nodes: entry.history.Nodes,
 		HasMoveTimedOut: entry.move.HasTimedOut(now), StalledNode: entry.move.FindStalledNode(now),
 	}

@@ -9,7 +9,7 @@ type metric int
 
 const (
 	metricSize metric = iota
-	// metricRate divides a shard's rate equally among its replicas, and by the speed of their set: the load that they can lead, on typical nodes.
+	// metricRate divides a shard's rate equally among its replicas: the load that they can lead.
 	metricRate
 	metricCount
 )
@@ -27,8 +27,6 @@ const (
 	baseSizeDivisor = 8
 	// minBaseSize exceeds the error of a size estimate, which counts whole blocks.
 	minBaseSize = 1 << 20
-	// sizeTolerance is the share of the mean by which a node's size may differ from it.
-	sizeTolerance = 0.12
 	// newPairPenalty divides a move's gain, for each pair of nodes that it makes peers.
 	newPairPenalty = 4
 	// The remaining limits bound the work of a pass.
@@ -37,34 +35,30 @@ const (
 	maxCandidateCopysets = 8
 )
 
-// computeWeights returns those of each replica, if the shard is on members.
-func (p *planner) computeWeights(shard *ShardView, members []*nodeLoad) weights {
+// tolerances holds the share of the mean by which a node's total may differ from it.
+var tolerances = weights{metricSize: 0.12, metricRate: 0.06}
+
+func (p *planner) computeWeights(shard *ShardView) weights {
 	base := max(float64(p.Policy.SplitBytes)/baseSizeDivisor, minBaseSize)
 	if shard.IsCatalog() { // Only its leader has its load.
 		return weights{metricSize: base}
 	}
-	var speeds speedSum
-	for _, node := range members {
-		speeds.add(node.getSpeed())
-	}
 	voterCount := min(len(shard.Descriptor.Replicas), 3)
-	return weights{metricSize: base + float64(shard.Load.SizeBytes), metricRate: shard.Load.Rate / float64(voterCount) / speeds.getSpeed()}
+	return weights{metricSize: base + float64(shard.Load.SizeBytes), metricRate: shard.Load.Rate / float64(voterCount)}
 }
 
-// computeGain is proportional to the fall in the sum of squares when a node loses weight, and one whose total is lower by difference
-// gets newWeight. It is positive only if their mean is under three quarters of difference, so that noise cannot reverse the move.
-func computeGain(weight, newWeight, difference float64) float64 {
-	return weight * (difference - (weight+newWeight)*2/3)
-}
+// computeGain is proportional to the fall in the sum of squares when weight moves to a node whose total is lower by
+// difference. It is positive only if weight is under three quarters of difference, so that noise cannot reverse the move.
+func computeGain(weight, difference float64) float64 { return weight * (difference - weight*4/3) }
 
 // balancer evens out one metric within one group of nodes.
 type balancer struct {
 	*planner
 	metric metric
-	// nodes is in ascending order of the metric. targets has the same nodes, those with the most room first.
-	nodes, targets []*nodeLoad
-	mean           float64
-	best           candidateMove
+	// nodes is in ascending order of the metric.
+	nodes           []*nodeLoad
+	mean, tolerance float64
+	best            candidateMove
 }
 
 // candidateMove is the best move found so far. Its score is positive unless shard is nil.
@@ -107,29 +101,13 @@ func (b *balancer) balanceGroup() {
 	for _, node := range b.nodes {
 		b.mean += node.totals[b.metric] / float64(len(b.nodes))
 	}
-	b.sortNodes()
+	b.tolerance = tolerances[b.metric] * b.mean
+	slices.SortStableFunc(b.nodes, b.compareNodes)
 	for _, node := range slices.Backward(slices.Clone(b.nodes)) {
 		for b.planMove(node) {
-			b.sortNodes()
+			slices.SortStableFunc(b.nodes, b.compareNodes)
 		}
 	}
-}
-
-func (b *balancer) sortNodes() {
-	slices.SortStableFunc(b.nodes, b.compareNodes)
-	b.targets = b.nodes
-	if b.metric == metricRate {
-		computeRoom := func(node *nodeLoad) float64 { return (b.mean - node.totals[metricRate]) * node.lowestPeerSpeed }
-		b.targets = slices.SortedStableFunc(slices.Values(b.nodes), func(x, y *nodeLoad) int { return cmp.Compare(computeRoom(y), computeRoom(x)) })
-	}
-}
-
-// getTolerance returns how far from the mean the node's total may be.
-func (b *balancer) getTolerance(node *nodeLoad) float64 {
-	if b.metric == metricRate {
-		return node.getMoveTolerance(b.mean)
-	}
-	return sizeTolerance * b.mean
 }
 
 // planMove plans the best move that brings node closer to the mean, and reports whether there was one.
@@ -137,11 +115,11 @@ func (b *balancer) planMove(node *nodeLoad) bool {
 	b.best = candidateMove{}
 	partnerCount, isFilling := min(maxCandidatePartners, len(b.nodes)), false
 	switch excess := node.totals[b.metric] - b.mean; {
-	case excess > b.getTolerance(node):
-		for _, target := range b.targets[:partnerCount] {
+	case excess > b.tolerance:
+		for _, target := range b.nodes[:partnerCount] {
 			b.findMove(node, target)
 		}
-	case excess < -b.getTolerance(node):
+	case excess < -b.tolerance:
 		sources := b.nodes[len(b.nodes)-partnerCount:]
 		isFilling = b.metric == metricSize && node.IsFilling
 		if isFilling {
@@ -159,21 +137,22 @@ func (b *balancer) planMove(node *nodeLoad) bool {
 
 // isHotOn reports whether moving the shard would reduce the load of node. One with far fewer requests than its others would only compete with their copies.
 func (p *planner) isHotOn(shard *ShardView, node *nodeLoad) bool {
-	return shard.isWorthMoving() && node.replicaRate/3 >= max(shard.Nodes.relievedRate, p.Policy.GetLowLoadRate()) &&
-		2*p.computeWeights(shard, shard.members)[metricRate] >= node.totals[metricRate]/float64(node.replicaCount)
+	return shard.isWorthMoving() && node.totals[metricRate] >= max(shard.Nodes.relievedRate, p.Policy.GetLowLoadRate()) &&
+		2*p.computeWeights(shard)[metricRate] >= node.totals[metricRate]/float64(node.replicaCount)
 }
 
 // shiftsExcessLoad reports whether a move for size would call for another for load.
 func (b *balancer) shiftsExcessLoad(shard *ShardView, giver, receiver *nodeLoad) bool {
 	return b.metric == metricSize && b.isHotOn(shard, giver) &&
-		receiver.totals[metricRate]+b.computeWeights(shard, shard.members)[metricRate] > giver.totals[metricRate]
+		receiver.totals[metricRate]+b.computeWeights(shard)[metricRate] > giver.totals[metricRate]
 }
 
 // shouldMove reports whether the benefit of moving shard from source to target exceeds the cost.
 func (b *balancer) shouldMove(shard *ShardView, source, target *nodeLoad) bool {
 	switch {
 	case b.metric == metricRate:
-		return !shard.WasMoved && b.isHotOn(shard, source) && b.selectUrgentSplitKey(shard) == nil
+		// A shard moves only once, so it splits first.
+		return !shard.WasMoved && b.isHotOn(shard, source) && b.selectLoadSplitKey(shard) == nil
 	case b.shiftsExcessLoad(shard, source, target) || slices.ContainsFunc(shard.members, (*nodeLoad).isLost):
 		return false
 	case target.IsFilling:
@@ -192,7 +171,7 @@ func (b *balancer) listMovableShards(source, target *nodeLoad) (shards []*ShardV
 		}
 	}
 	slices.SortStableFunc(shards, func(x, y *ShardView) int {
-		return cmp.Compare(b.computeWeights(y, y.members)[b.metric], b.computeWeights(x, x.members)[b.metric])
+		return cmp.Compare(b.computeWeights(y)[b.metric], b.computeWeights(x)[b.metric])
 	})
 	return shards
 }
@@ -216,7 +195,7 @@ func (b *balancer) compareNodes(x, y *nodeLoad) int {
 // findMove considers moving each shard's replica from source to target. It also considers
 // moving the whole shard to a set of nodes that target already belongs to, which adds no peer.
 func (b *balancer) findMove(source, target *nodeLoad) {
-	if !target.canReceive() || source.totals[b.metric]-target.totals[b.metric] <= b.getTolerance(source) {
+	if !target.canReceive() || source.totals[b.metric]-target.totals[b.metric] <= b.tolerance {
 		return
 	}
 	shards := b.listMovableShards(source, target)
@@ -263,17 +242,14 @@ func (b *balancer) listLowestNodes(target *nodeLoad) []*nodeLoad {
 
 // considerMove replaces b.best if moving shard to members, which include target, is permitted and scores higher.
 func (b *balancer) considerMove(shard *ShardView, source, target *nodeLoad, members []*nodeLoad) {
-	weight, newWeight := b.computeWeights(shard, shard.members)[b.metric], b.computeWeights(shard, members)[b.metric]
-	computeReplicaGain := func(giver, receiver *nodeLoad) float64 {
-		return computeGain(weight, newWeight, giver.totals[b.metric]-receiver.totals[b.metric])
-	}
-	gain := computeReplicaGain(source, target)
+	weight := b.computeWeights(shard)[b.metric]
+	gain := computeGain(weight, source.totals[b.metric]-target.totals[b.metric])
 	if gain <= 0 || len(members) != len(shard.members) || slices.Contains(members, source) ||
 		b.countVoters(shard.Descriptor, target.Zone, source.ID) > b.countVoters(shard.Descriptor, source.Zone, source.ID) {
 		return
 	}
 	// The move must not replace one outlier with another.
-	if total, tolerance := source.totals[b.metric], b.getTolerance(source); total <= b.mean+tolerance && total-weight < b.mean-tolerance {
+	if total := source.totals[b.metric]; total <= b.mean+b.tolerance && total-weight < b.mean-b.tolerance {
 		return
 	}
 	givers := append(make([]*nodeLoad, 0, 8), source)
@@ -289,10 +265,10 @@ func (b *balancer) considerMove(shard *ShardView, source, target *nodeLoad, memb
 			return
 		}
 		giver := shard.members[index]
-		if receiver.totals[b.metric]+newWeight > max(giver.totals[b.metric], b.mean+b.getTolerance(receiver)) || b.shiftsExcessLoad(shard, giver, receiver) {
+		if receiver.totals[b.metric]+weight > max(giver.totals[b.metric], b.mean+b.tolerance) || b.shiftsExcessLoad(shard, giver, receiver) {
 			return
 		}
-		givers, gain = append(givers, giver), gain+computeReplicaGain(giver, receiver)
+		givers, gain = append(givers, giver), gain+computeGain(weight, giver.totals[b.metric]-receiver.totals[b.metric])
 	}
 	if gain <= b.best.score {
 		return

@@ -23,7 +23,7 @@ func (p *planner) findSuccessor(shard *ShardView) (best *nodeLoad) {
 			if shedsLeaders(best) {
 				best = node
 			}
-		} else if best == nil || cmp.Or(cmp.Compare(node.getLevel(), best.getLevel()), cmp.Compare(node.leaderCount, best.leaderCount)) < 0 {
+		} else if best == nil || cmp.Or(cmp.Compare(node.leaderRate, best.leaderRate), cmp.Compare(node.leaderCount, best.leaderCount)) < 0 {
 			best = node
 		}
 	}
@@ -54,7 +54,7 @@ func (p *planner) transferLeader(shard *ShardView, target *nodeLoad) {
 // balanceLeaders evens out the leader load of busy nodes, and the leader counts of a cluster with low load.
 // Each transfer lowers the sum of the squared loads or counts, and the second kind makes no node busy.
 func (p *planner) balanceLeaders() {
-	for _, source := range slices.SortedStableFunc(slices.Values(p.active), func(a, b *nodeLoad) int { return cmp.Compare(b.getLevel(), a.getLevel()) }) {
+	for _, source := range slices.SortedStableFunc(slices.Values(p.active), func(a, b *nodeLoad) int { return cmp.Compare(b.leaderRate, a.leaderRate) }) {
 		for isShedding := true; isShedding; {
 			isShedding = p.shedLeaderLoad(source)
 		}
@@ -71,31 +71,27 @@ func (n *nodeLoad) acceptsLeaderships() bool {
 	return n.acceptsBalancing() && !n.IsCatchingUp && (!n.IsFilling || n.moveCount == 0)
 }
 
+// canTransfer refuses a busy target that is more utilized than source: its low rate means a slow machine, or costly requests.
 func canTransfer(source, target *nodeLoad) bool {
-	return target.acceptsLeaderships() && max(source.transferCount, target.transferCount) < maxNodeTransfers
+	return target.acceptsLeaderships() && target.Utilization <= max(busyUtilization, source.Utilization) &&
+		max(source.transferCount, target.transferCount) < maxNodeTransfers
 }
 
-// getLevel returns the node's load divided by its speed. On typical nodes with even leaders, that is the rate that each leads.
-func (n *nodeLoad) getLevel() float64 { return computeLoad(n.leaderRate, n.replicaRate) / n.getSpeed() }
-
-// getExcessRate returns the rate that a typical node would have to stop leading in order to fall from this node's level to level.
-func (n *nodeLoad) getExcessRate(level float64) float64 { return (n.getLevel() - level) / leaderShare }
-
-// computeEvenLevel returns the level that transfers alone could give the shard's leader, and the nodes that could relieve it.
-func (s *ShardView) computeEvenLevel(leader *nodeLoad) float64 {
-	load, speed := computeLoad(leader.leaderRate, leader.replicaRate), leader.getSpeed()
+// computeMeanLeaderRate returns the load that transfers alone could give each node that may lead the shard.
+func (s *ShardView) computeMeanLeaderRate() float64 {
+	var total, count float64
 	for _, node := range s.members {
-		if node != leader && node.acceptsLeaderships() && computeLoad(0, node.replicaRate) <= node.getSpeed()*leader.getLevel() {
-			load, speed = load+computeLoad(node.leaderRate, node.replicaRate), speed+node.getSpeed()
+		if node.acceptsLeaderships() || node.ID == s.Leader {
+			total, count = total+node.leaderRate, count+1
 		}
 	}
-	return load / speed
+	return total / max(count, 1)
 }
 
 // shedLeaderLoad plans the transfer from source that gains the most, and reports whether there was one.
 // A shard that is too hot to even out two nodes by itself can be exchanged for one with fewer requests.
 func (p *planner) shedLeaderLoad(source *nodeLoad) bool {
-	if source.leaderRate < p.Policy.GetLowLoadRate()*source.getSpeed() {
+	if source.leaderRate < p.Policy.GetLowLoadRate() {
 		return false
 	}
 	for _, isExchange := range []bool{false, true} {
@@ -106,29 +102,26 @@ func (p *planner) shedLeaderLoad(source *nodeLoad) bool {
 			if !shard.isTransferableFrom(source) {
 				continue
 			}
-			level := shard.computeEvenLevel(source)
-			tolerance := source.getRateTolerance(level)
+			meanRate := shard.computeMeanLeaderRate()
+			tolerance := source.getRateTolerance(meanRate)
 			// A shard that would be too hot for any node stays, and so keeps its samples for a split. The others leave.
-			if shard.Load.Rate > max(source.leaderRate/2, level+tolerance) {
+			if shard.Load.Rate > max(source.leaderRate/2, meanRate+tolerance) {
 				continue
 			}
 			for _, target := range shard.members {
-				difference := source.getExcessRate(target.getLevel())
-				isOutside := source.getExcessRate(level) > tolerance || target.getExcessRate(level) < -tolerance
+				difference := source.leaderRate - target.leaderRate
+				isOutside := source.leaderRate > meanRate+tolerance || target.leaderRate < meanRate-tolerance
 				if !isOutside || difference <= tolerance || !canTransfer(source, target) {
 					continue
 				}
-				computeTransferGain := func(rate float64) float64 {
-					return computeGain(rate/source.getSpeed(), rate/target.getSpeed(), difference)
-				}
-				if gain := computeTransferGain(shard.Load.Rate); gain > bestGain {
+				if gain := computeGain(shard.Load.Rate, difference); gain > bestGain {
 					bestShard, bestTarget, bestGain = shard, target, gain
 				}
-				if !isExchange || shard.Load.Rate < source.getSpeed()*difference/2 || !source.acceptsBalancing() {
+				if !isExchange || shard.Load.Rate < difference/2 || !source.acceptsBalancing() {
 					continue
 				}
 				for _, returned := range target.shards[:min(len(target.shards), maxCandidateShards)] {
-					gain := computeTransferGain(shard.Load.Rate - returned.Load.Rate)
+					gain := computeGain(shard.Load.Rate-returned.Load.Rate, difference)
 					if gain > bestGain && returned.isTransferableFrom(target) && slices.Contains(returned.members, source) {
 						bestShard, bestReturned, bestTarget, bestGain = shard, returned, target, gain
 					}

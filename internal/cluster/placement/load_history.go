@@ -46,9 +46,6 @@ func (h *LoadHistory) ObserveNodes(nodes ReplicaSetLoad, now time.Time) {
 	}
 }
 
-// ObserveMove takes the end of a move. The new nodes have not been busy with the shard yet.
-func (h *LoadHistory) ObserveMove() { h.busySince = time.Time{} }
-
 // HasJustJumped reports whether the last rate started a new load.
 func (h *LoadHistory) HasJustJumped() bool { return h.sustainedCount == 1 }
 

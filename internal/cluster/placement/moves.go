@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/driftproof/driftproof/internal/base/keyspace"
@@ -60,7 +59,7 @@ func (p *planner) startMove(shard *ShardView, members []*nodeLoad, startsCooldow
 }
 
 // splitMovingShard ends the move of a shard that has become too hot for any node, by a split. Its copies would be slow, because their
-// sender is saturated, and would relieve nothing. A learner leaves first.
+// sender is saturated, and would relieve nothing. A learner leaves first. The halves are free to move to different nodes.
 func (p *planner) splitMovingShard(shard *ShardView) {
 	key := shard.Load.findMiddleKey()
 	if shard.Destination == nil || key == nil || shard.Load.Rate <= max(p.Policy.BusyRate, hotRateRatio*max(p.meanRate, shard.Nodes.relievedRate)) {
@@ -68,7 +67,7 @@ func (p *planner) splitMovingShard(shard *ShardView) {
 	}
 	switch changing := findChangingReplica(shard.Descriptor); {
 	case changing == nil:
-		p.emit(shard, Action{Operation: wire.Operation_OPERATION_SPLIT, SplitKey: key})
+		p.emit(shard, Action{Operation: wire.Operation_OPERATION_SPLIT, SplitKey: key, EndsCooldown: true})
 	case changing.Role == wire.Role_ROLE_LEARNER:
 		p.emitChange(shard, 0, changing.Node())
 	}
@@ -87,8 +86,7 @@ func (p *planner) continueMove(shard *ShardView) {
 	}
 	var add, remove keyspace.NodeID
 	bestRank := -1
-	// The first to be added gets the leadership.
-	for _, target := range slices.SortedStableFunc(slices.Values(shard.members), func(a, b *nodeLoad) int { return cmp.Compare(a.getLevel(), b.getLevel()) }) {
+	for _, target := range shard.members {
 		for _, replica := range shard.Descriptor.Replicas {
 			if shard.Descriptor.FindByNode(target.ID) != nil || slices.Contains(shard.Destination, replica.Node()) {
 				continue
@@ -107,9 +105,6 @@ func (p *planner) continueMove(shard *ShardView) {
 		}
 	}
 	if add != 0 {
-		p.addLeaderLoad(shard, -1)
-		shard.Incoming = add
-		p.addLeaderLoad(shard, 1)
 		p.emitChange(shard, add, remove)
 	}
 }

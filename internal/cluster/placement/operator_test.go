@@ -55,5 +55,5 @@ func TestShardThatBecomesTooHotSplitsInsteadOfMoving(t *testing.T) {
 	require.Empty(t, planShard(DefaultBusyRate))
 	require.Equal(t, []Action{{Operation: wire.Operation_OPERATION_CHANGE_REPLICAS, Descriptor: descriptor, Remove: 2, Destination: shard.Destination}}, planShard(5000))
 	descriptor.Replicas = descriptor.Replicas[:3]
-	require.Equal(t, []Action{{Operation: wire.Operation_OPERATION_SPLIT, Descriptor: descriptor, SplitKey: middle}}, planShard(5000))
+	require.Equal(t, []Action{{Operation: wire.Operation_OPERATION_SPLIT, Descriptor: descriptor, SplitKey: middle, EndsCooldown: true}}, planShard(5000))
 }

@@ -41,8 +41,8 @@ type NodeView struct {
 	IsCatchingUp bool
 	// IsFilling is that of nodeEntry. The planner updates it.
 	IsFilling bool
-	// Utilization is that of the node's process, and Slowdown is 1 less its speed. Both are from 0 to 1: see capacity.go.
-	Utilization, Slowdown float64
+	// 0 <= utilization <= 1: see utilization.go.
+	Utilization float64
 	// AvailableBytes is the disk space left, or 0 if that is unknown.
 	AvailableBytes uint64
 	// isReserved is set by the planner: see reservation.go.
@@ -50,8 +50,6 @@ type NodeView struct {
 	// IsProvisional is set while a shard lists an earlier ID at the node's address. If that one's volume is mounted again, it hides this node's data.
 	IsProvisional bool
 }
-
-func (n *NodeView) getSpeed() float64 { return 1 - n.Slowdown }
 
 func (n *NodeView) isLost() bool { return n.State == NodeDead || n.State == NodeRetired }
 
@@ -81,7 +79,7 @@ type ShardView struct {
 	Load        ShardLoad
 	// IsReady is set if the leader serves and no action is pending. The planner acts on no other shard.
 	IsReady bool
-	// WasMoved and WasTransferred are set during its MoveBackoff, and for Policy.TransferCooldown.
+	// WasMoved and WasTransferred are set for Policy.MoveCooldown and Policy.TransferCooldown.
 	WasMoved, WasTransferred bool
 	// Nodes, BusyFor and IsPresplit follow from shardEntry.
 	Nodes      ReplicaSetLoad
@@ -102,14 +100,6 @@ type ShardView struct {
 
 // IsCatalog reports whether this is the catalog's shard.
 func (s *ShardView) IsCatalog() bool { return s.Descriptor.ID() == keyspace.CatalogShard }
-
-// getReplicaRate returns 0 for the catalog, because only its leader has its load.
-func (s *ShardView) getReplicaRate() float64 {
-	if s.IsCatalog() {
-		return 0
-	}
-	return s.Load.Rate
-}
 
 // Input is everything that a planning pass depends on.
 type Input struct {
@@ -136,7 +126,9 @@ type Action struct {
 	StartsCooldown bool
 	// IsOptional is set for a transfer that only balances load.
 	IsOptional bool
-	SplitKey   keyspace.Key
+	// EndsCooldown is set for a split that ends a move.
+	EndsCooldown bool
+	SplitKey     keyspace.Key
 	// IsRequested is set for a split that a client asked for.
 	IsRequested bool
 	// Other is the right shard of a merge. For a split, the executor allocates it.
@@ -149,13 +141,10 @@ type nodeLoad struct {
 	// shards may also hold shards that this pass has moved away.
 	shards                    []*ShardView
 	replicaCount, leaderCount int
-	// leaderRate and replicaRate are those of NodeSample.
-	leaderRate, replicaRate float64
+	leaderRate                float64
 	// totals sums the weights of the node's replicas.
 	totals      weights
 	storedBytes uint64
-	// lowestPeerSpeed is over the node and those that share a data shard with it.
-	lowestPeerSpeed float64
 	// isRecovering is set if the node, or another voter of one of its shards, is catching up.
 	isRecovering bool
 	// lacksShare is set for a filling node whose size this pass has found below the mean.
@@ -184,7 +173,7 @@ type planner struct {
 	// usableNodeCount is their ZoneCounts.countUsableNodes.
 	usableNodeCount int
 	replicaCount    int
-	// meanRate is the rate of all shards for each active node.
+	// meanRate is the mean leader load of the active nodes.
 	meanRate float64
 	// moveCount counts the shards that have or are about to get a learner.
 	moveCount int
@@ -213,8 +202,8 @@ func PlanActions(input Input) []Action {
 	if !input.IsBalancingPaused {
 		p.visitReadyShards(p.drainReservedNode)
 		p.planMerges()
-		p.balanceLeaders()
 		p.balanceReplicas()
+		p.balanceLeaders()
 		p.planSplits(p.selectLoadSplitKey)
 	}
 	for index := range input.Nodes {
@@ -227,7 +216,7 @@ func newPlanner(input Input) *planner {
 	p := &planner{Input: input, nodesByID: make(map[keyspace.NodeID]*nodeLoad, len(input.Nodes))}
 	zonesByName, zoneSizes := map[string]*zoneNodes{}, ZoneCounts{}
 	for _, view := range input.Nodes {
-		node := &nodeLoad{NodeView: view, lowestPeerSpeed: view.getSpeed()}
+		node := &nodeLoad{NodeView: view}
 		p.nodesByID[view.ID] = node
 		if view.State == NodeRetired {
 			continue
@@ -259,8 +248,8 @@ func newPlanner(input Input) *planner {
 			p.active = append(p.active, node)
 		}
 	}
-	for index := range p.Shards {
-		p.meanRate += p.Shards[index].Load.Rate / float64(max(len(p.active), 1))
+	for _, node := range p.active {
+		p.meanRate += node.leaderRate / float64(len(p.active))
 	}
 	return p
 }
@@ -282,32 +271,24 @@ func (p *planner) countShard(shard *ShardView) {
 		return replica == nil || (replica.Role == wire.Role_ROLE_LEARNER && node.State == NodeLive && shard.IsReady)
 	})
 	p.addLeaderLoad(shard, 1)
-	if shard.IsCatalog() {
-		return
-	}
-	for _, node := range shard.members {
-		for _, peer := range shard.members {
-			node.isRecovering, node.lowestPeerSpeed = node.isRecovering || peer.IsCatchingUp, min(node.lowestPeerSpeed, peer.getSpeed())
+	if !shard.IsCatalog() && slices.ContainsFunc(shard.members, func(node *nodeLoad) bool { return node.IsCatchingUp }) {
+		for _, node := range shard.members {
+			node.isRecovering = true
 		}
 	}
 }
 
-// addLeaderLoad adds the shard's load to its leader, or subtracts it if sign is -1. A leader that the shard is moving away from
-// keeps the load until a copy ends, so both it and its successor count it. That is a member that has a replica or is next to get one.
+// addLeaderLoad adds the shard's load to its leader, or subtracts it if sign is -1. Any member may succeed a leader that is leaving.
 func (p *planner) addLeaderLoad(shard *ShardView, sign int) {
-	leader, rate := p.getNode(shard.Leader), float64(sign)*shard.Load.Rate
-	leader.leaderRate += rate
-	if slices.Contains(shard.members, leader) {
+	if leader := p.getNode(shard.Leader); slices.Contains(shard.members, leader) {
 		if !shard.IsCatalog() {
 			leader.leaderCount += sign
 		}
+		leader.leaderRate += float64(sign) * shard.Load.Rate
 		return
 	}
-	successors := slices.DeleteFunc(slices.Clone(shard.members), func(node *nodeLoad) bool {
-		return node.ID != shard.Incoming && shard.Descriptor.FindByNode(node.ID) == nil
-	})
-	for _, node := range successors {
-		node.leaderRate += rate / float64(len(successors))
+	for _, node := range shard.members {
+		node.leaderRate += float64(sign) * shard.Load.Rate / float64(len(shard.members))
 	}
 }
 
@@ -334,17 +315,14 @@ func (p *planner) projectMembers(shard *ShardView) []*nodeLoad {
 
 // setMembers moves the shard's replica weights to members.
 func (p *planner) setMembers(shard *ShardView, members []*nodeLoad) {
-	weight, rate := p.computeWeights(shard, shard.members), shard.getReplicaRate()
+	weight := p.computeWeights(shard)
 	for _, node := range shard.members {
 		node.replicaCount--
-		node.replicaRate -= rate
 		node.storedBytes -= shard.Load.SizeBytes
 		node.totals.add(weight, -1)
 	}
-	weight = p.computeWeights(shard, members)
 	for _, node := range members {
 		node.replicaCount++
-		node.replicaRate += rate
 		node.storedBytes += shard.Load.SizeBytes
 		node.totals.add(weight, 1)
 		if !slices.Contains(shard.members, node) {

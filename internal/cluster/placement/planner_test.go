@@ -18,14 +18,10 @@ type model struct {
 	lastShardID uint64
 	// operationCounts counts the actions applied.
 	operationCounts map[wire.Operation]int
-	// moveCounts stands in for each shard's MoveBackoff. The model has no time, so the first shortCooldownCount cooldowns end at once, and the next lasts.
-	moveCounts map[uint64]int
 }
 
-const shortCooldownCount = 2
-
 func newModel(t require.TestingT, shardCount int, zoneSizes ...int) *model {
-	plan, m := makePlan(t, shardCount, zoneSizes...), &model{lastShardID: uint64(shardCount + 1), operationCounts: map[wire.Operation]int{}, moveCounts: map[uint64]int{}}
+	plan, m := makePlan(t, shardCount, zoneSizes...), &model{lastShardID: uint64(shardCount + 1), operationCounts: map[wire.Operation]int{}}
 	m.Policy, m.LastInitialShard = Policy{}.ApplyDefaults(), keyspace.ShardID(m.lastShardID)
 	for _, node := range plan.Nodes {
 		m.addNode(node.Zone)
@@ -68,7 +64,6 @@ func (m *model) plan() []Action {
 }
 
 func (m *model) endCooldowns() {
-	clear(m.moveCounts)
 	for index := range m.Shards {
 		m.Shards[index].WasMoved = false
 	}
@@ -95,10 +90,7 @@ func (m *model) applyPass(t require.TestingT) int {
 		require.True(t, planned.Add == 0 || m.isLive(planned.Add))
 		seen[planned.Descriptor], shard.Destination = true, planned.Destination
 		m.operationCounts[planned.Operation]++
-		if planned.StartsCooldown {
-			m.moveCounts[shard.Descriptor.ShardId]++
-			shard.WasMoved = m.moveCounts[shard.Descriptor.ShardId] > shortCooldownCount
-		}
+		shard.WasMoved = shard.WasMoved || planned.StartsCooldown
 		switch planned.Operation {
 		case wire.Operation_OPERATION_TRANSFER_LEADER:
 			require.NotNil(t, shard.Descriptor.FindByNode(planned.Add))

@@ -29,7 +29,7 @@ type Policy struct {
 	MergeDelay time.Duration
 	// MergeInterval separates the merges that involve one node, because each flushes its engine.
 	MergeInterval time.Duration
-	// TransferCooldown is the least time between two transfers that balancing gives one shard. MoveCooldown is the longest of a MoveBackoff.
+	// TransferCooldown and MoveCooldown are the least times between two transfers, and two moves, that balancing gives one shard.
 	TransferCooldown, MoveCooldown time.Duration
 }
 

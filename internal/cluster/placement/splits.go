@@ -9,9 +9,7 @@ const (
 	// maxPassSplits bounds the splits of one pass.
 	maxPassSplits = 128
 	// splitMargin is the share of the mean load by which a split needs more excess than a leader transfer, which often suffices.
-	splitMargin = 0.03
-	// A shard with hotRateRatio times the rate that a node should lead is too hot for any node.
-	hotRateRatio = 4.0 / 3
+	splitMargin = 0.04
 )
 
 func (p *planner) planSplits(selectKey func(*ShardView) keyspace.Key) {
@@ -31,63 +29,31 @@ func (p *planner) selectSizeSplitKey(shard *ShardView) keyspace.Key {
 	return shard.Load.SizeSplitKey
 }
 
-// computeShare returns the rate that a typical node should lead, and by how much the shard's leader exceeds its share of that.
-// Only the shard's own nodes can take the excess, unless mayMove is set.
-func (p *planner) computeShare(shard *ShardView, mayMove bool) (share, excess float64) {
-	leader := p.getNode(shard.Leader)
-	share = shard.computeEvenLevel(leader)
-	excess = leader.getExcessRate(share) * leader.getSpeed()
-	if movedShare := max(p.meanRate, shard.Nodes.relievedRate); mayMove && movedShare < share {
-		return movedShare, max(excess, leader.leaderRate-movedShare)
+// selectLoadSplitKey returns nil unless the shard's load is too high for one shard, or keeps its leader above the nodes
+// that could take a half. Those are its own replicas, unless they are busy and above the mean, so that a half may move.
+func (p *planner) selectLoadSplitKey(shard *ShardView) keyspace.Key {
+	load, leader := &shard.Load, p.getNode(shard.Leader)
+	if load.Parts == nil && (load.LoadSplitKey == nil || load.Rate >= p.Policy.SplitRate) {
+		return load.LoadSplitKey
 	}
-	return share, excess
-}
-
-// isAboveMean reports whether the shard's nodes have more load than balancing leaves them.
-func (p *planner) isAboveMean(shard *ShardView) bool {
-	leader := p.getNode(shard.Leader)
-	return leader.totals[metricRate] > p.meanRate+leader.getMoveTolerance(p.meanRate)
-}
-
-// isTooCoarse reports whether the shard keeps its leader above its share, and is a large part of that.
-func (p *planner) isTooCoarse(shard *ShardView, share, excess float64) bool {
-	leader := p.getNode(shard.Leader)
-	return shard.Load.Rate >= p.Policy.GetSplitRate(share) && leader.leaderRate > p.Policy.BusyRate && excess > splitMargin*share+leader.getRateTolerance(share)
-}
-
-// selectUrgentSplitKey returns a key at which a shard on a busy node splits before it may move, or nil. Either the shard
-// is too hot for any node, or the key cuts off cold data that need not be copied.
-func (p *planner) selectUrgentSplitKey(shard *ShardView) keyspace.Key {
-	load := &shard.Load
-	if load.Parts == nil {
-		return nil
+	meanRate := shard.computeMeanLeaderRate()
+	mayMove := shard.BusyFor > 0 && leader.totals[metricRate] > (1+tolerances[metricRate])*p.meanRate
+	if mayMove {
+		meanRate = min(meanRate, max(p.meanRate, shard.Nodes.relievedRate))
 	}
-	mayMove := shard.BusyFor > 0 && p.isAboveMean(shard)
-	share, excess := p.computeShare(shard, mayMove)
-	isTooHot := load.Rate >= p.Policy.SplitRate
-	if !isTooHot && !p.isTooCoarse(shard, share, excess) {
+	isLeaderHot := leader.leaderRate > max(p.Policy.BusyRate, (1+splitMargin)*meanRate+leader.getRateTolerance(meanRate))
+	if load.Rate < p.Policy.GetSplitRate(meanRate) || (!isLeaderHot && load.Rate < p.Policy.SplitRate) {
 		return nil
 	}
 	// A smaller excess waits for a steady key, or a drifting range would split faster than its cold parts merge.
-	if key := load.findMiddleKey(); key != nil && (isTooHot || min(share+excess, 2*load.Rate) > hotRateRatio*share) {
+	isUrgent := leader.leaderRate > hotRateRatio*meanRate && 2*load.Rate > hotRateRatio*meanRate
+	if key := load.findMiddleKey(); key != nil && (isUrgent || load.Rate >= p.Policy.SplitRate) {
 		return key
 	}
-	if mayMove {
-		return load.findColdEndKey(p.Policy.GetCheapCopyBytes())
-	}
-	return nil
-}
-
-// selectLoadSplitKey runs after the moves and transfers of the pass, so a steady key splits only a shard that they could not place whole.
-func (p *planner) selectLoadSplitKey(shard *ShardView) keyspace.Key {
-	if key := p.selectUrgentSplitKey(shard); key != nil || shard.Load.LoadSplitKey == nil {
+	if key := load.findColdEndKey(p.Policy.GetCheapCopyBytes()); key != nil && mayMove {
 		return key
 	}
-	mayMove := shard.isWorthMoving() && !shard.WasMoved && p.isAboveMean(shard) && p.isMovable(shard)
-	if share, excess := p.computeShare(shard, mayMove); shard.Load.Rate >= p.Policy.SplitRate || p.isTooCoarse(shard, share, excess) {
-		return shard.Load.LoadSplitKey
-	}
-	return nil
+	return load.LoadSplitKey
 }
 
 // SplitDescriptor returns the halves of a split of parent at key. The right one has the given id.

@@ -1,0 +1,113 @@
+package placement
+
+import (
+	"math"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/cluster/reporting"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const (
+	// busyUtilization is the most that three nodes can have if two of them are to carry the load.
+	busyUtilization = 2.0 / 3
+	// Busy nodes give up load down to relievedUtilization, or to the mean if that is more.
+	relievedUtilization = 0.5
+	// Other work on the cores makes a shard busy only if its nodes have over hotRateRatio times the mean rate.
+	// All machines of a cluster can have as much, and moves between them would only add the work of the copies.
+	hotRateRatio = 4.0 / 3
+	// A node whose median write takes writeLatencyLimit is fully utilized, whatever resource it lacks.
+	writeLatencyLimit = 20 * time.Millisecond
+	// minRateTolerance is above the error of comparing reports from different moments.
+	minRateTolerance = 0.08
+	// A load that has lasted some time is expected to last as long again. A copy is therefore worth starting once the load has lasted
+	// as long as the copy takes at copyBytesPerSecond. Nodes that can still serve it also wait for their unused share of headroomDelay.
+	headroomDelay      = time.Minute
+	copyBytesPerSecond = 16 << 20
+)
+
+// Utilization has 0 <= process <= machine <= 1. machine also counts the other work on the node's cores.
+type Utilization struct{ Process, machine float64 }
+
+// AddSample moves the average toward sample by weight, which is from 0 to 1.
+func (u *Utilization) AddSample(sample Utilization, weight float64) {
+	u.Process += (sample.Process - u.Process) * weight
+	u.machine += (sample.machine - u.machine) * weight
+}
+
+// EstimateUtilization accepts nil metrics.
+//
+// Background work and small batches use whatever CPU time requests leave. So on a node with writes,
+// CPU time counts only as far as their p99 confirms it: up to busyUtilization at half of writeLatencyLimit.
+func EstimateUtilization(metrics *wire.NodeMetrics) Utilization {
+	var writes reporting.BucketRates
+	writes.Add(metrics.GetWriteRates())
+	limit, median, p99 := float32(writeLatencyLimit.Milliseconds()), writes.EstimateQuantile(0.5), writes.EstimateQuantile(0.99)
+	confirmShare := func(cpuShare float32) float64 {
+		if p99 > 0 {
+			cpuShare = min(cpuShare, 2*busyUtilization*p99/limit)
+		}
+		return float64(min(1, max(cpuShare, median/limit)))
+	}
+	process := confirmShare(metrics.GetCpuUtilization())
+	return Utilization{Process: process, machine: max(process, confirmShare(metrics.GetMachineUtilization()))}
+}
+
+// ReplicaSetLoad describes the nodes of one shard.
+type ReplicaSetLoad struct {
+	// IsBusy follows from the mean utilization of those that may lead, which a transfer leaves the same.
+	IsBusy bool
+	// highestUtilization counts all work on the cores.
+	highestUtilization float64
+	// IsOverloaded is set while one of them refuses requests.
+	IsOverloaded bool
+	// relievedRate is the mean rate at which busy nodes would have relievedUtilization.
+	relievedRate float64
+}
+
+// HasBusyNode reports whether any of the nodes is busy.
+func (l ReplicaSetLoad) HasBusyNode() bool { return l.highestUtilization >= busyUtilization }
+
+// MeasuredNode holds the last metrics of a node, which may be nil, and the average of its utilization.
+type MeasuredNode struct {
+	Metrics     *wire.NodeMetrics
+	Utilization Utilization
+}
+
+// MeasureReplicaSet takes the cluster's mean rate for each node. A learner takes no load, so adding one must not make the shard look relieved.
+func MeasureReplicaSet(descriptor *wire.Descriptor, nodes map[keyspace.NodeID]MeasuredNode, clusterRate float64) (load ReplicaSetLoad) {
+	var mean Utilization
+	var meanRate, nodeCount, healthyCount float64
+	for _, replica := range descriptor.Replicas {
+		if node, isMeasured := nodes[replica.Node()]; isMeasured && replica.Role != wire.Role_ROLE_LEARNER {
+			metrics := node.Metrics
+			if metrics.GetDegradation() == nil {
+				healthyCount++
+				mean.AddSample(node.Utilization, 1/healthyCount)
+			}
+			nodeCount++
+			meanRate += (float64(metrics.GetOperationRate()-metrics.GetOverloadedRate()) - meanRate) / nodeCount
+			load.highestUtilization = max(load.highestUtilization, node.Utilization.machine)
+			load.IsOverloaded = load.IsOverloaded || metrics.GetOverloadedRate() > 0
+		}
+	}
+	share := mean.Process
+	if meanRate > hotRateRatio*clusterRate {
+		share = mean.machine
+	}
+	if load.IsBusy = share >= busyUtilization; load.IsBusy {
+		load.relievedRate = meanRate * relievedUtilization / share
+	}
+	return load
+}
+
+// isWorthMoving reports whether the shard's load justifies a copy of all its replicas.
+func (s *ShardView) isWorthMoving() bool {
+	return s.BusyFor.Seconds()-(1-s.Nodes.highestUtilization)*headroomDelay.Seconds() > float64(s.Load.SizeBytes)*float64(len(s.members))/copyBytesPerSecond
+}
+
+// getRateTolerance returns how far from meanRate the node's load may be. The last term exceeds the noise of random arrivals.
+func (n *NodeView) getRateTolerance(meanRate float64) float64 {
+	return max((1-n.Utilization)/3*meanRate, minRateTolerance*meanRate, 2.5*math.Sqrt(meanRate))
+}
