@@ -61,6 +61,8 @@ With `--insert-fraction 0.07`, the hot range is replaced every 11 s, over 20 tim
 
 ## Design for the rest, not built
 
+[Later runs with logs](placement-by-capacity.md) found another cause on the 60 machines, and balancing by capacity lost there.
+
 **Capacity.** Requests divided by CPU time do not measure it. In one report a node with 0.10 cores led 1,500 requests a second and one with 0.15 led 450, both saturated, because a longer queue makes larger batches.
 Once the load has spread, the order is right: with equal rates, slow nodes were at 100% and fast ones at 55 to 75%. So use feedback in place of an estimate. Give each node an offset to its leader rate that rises
 while its utilization exceeds that of its shards' other nodes, and decays otherwise. Transfers, splits and moves already balance that sum. Room for a zone's loss is then a limit on the same sum, with the leaderships that the node would inherit.
