@@ -7,14 +7,19 @@ import (
 )
 
 const (
-	// maxRoundInterval is the latency budget: a current read waits for three rounds and a write for four. See journal/measurements/read-tails.md.
-	maxRoundInterval = 800 * time.Microsecond
+	// maxRoundInterval is the latency budget of a current read, which waits for three rounds.
+	maxRoundInterval = 500 * time.Microsecond
+	// maxWriteInterval is that of a write, which waits for two write rounds. See journal/decisions/write-rounds.md.
+	maxWriteInterval = 1500 * time.Microsecond
 	// minWritesPerRound is for each core. A single client makes at most one write in a commit latency, which is two rounds.
-	minWritesPerRound = 2
+	minWritesPerRound = 1.25
+	// Write rounds are one round further apart for each requestRateStep requests a second and core, because only a busy core needs the saving.
+	requestRateStep = 2500
 )
 
 // Batcher makes a busy node work in rounds. A round first reads the busy connections and then runs each worker once, so that
 // one wake-up, one sync and one message to each peer serve all that arrived in an interval. See journal/decisions/batching-rule.md.
+// Writes cost more for each batch than reads, and have a higher latency limit, so only some rounds are write rounds.
 //
 // It is safe for concurrent use.
 type Batcher struct {
@@ -22,6 +27,8 @@ type Batcher struct {
 	timer     *preciseTimer
 	// interval is 0 while nothing waits for a round.
 	interval atomic.Int64
+	// writePeriod >= 1 is the number of rounds from one write round to the next.
+	writePeriod atomic.Uint64
 	// roundNumber counts the rounds whose workers have been released.
 	roundNumber atomic.Uint64
 	running     sync.WaitGroup
@@ -57,10 +64,17 @@ func (b *Batcher) Close() error {
 	return b.timer.close()
 }
 
-// SetLoad takes the writes a second that the node leads or replicates, and the measured duration of a round trip and a sync.
-func (b *Batcher) SetLoad(writeRate float64, commitLatency time.Duration) {
+// SetLoad takes the node's requests a second, the writes that it leads or replicates, and the measured duration of a round trip and a sync.
+func (b *Batcher) SetLoad(requestRate, writeRate float64, commitLatency time.Duration) {
 	// Each end of the round trip has waited for half an interval on average.
-	b.setInterval(chooseInterval(writeRate/float64(b.coreCount), commitLatency-time.Duration(b.interval.Load())))
+	commitLatency -= time.Duration(b.interval.Load())
+	b.writePeriod.Store(chooseWritePeriod(requestRate/float64(b.coreCount), commitLatency))
+	b.setInterval(chooseInterval(writeRate/float64(b.coreCount), commitLatency))
+}
+
+// chooseWritePeriod keeps the write rounds at most commitLatency apart.
+func chooseWritePeriod(requestRatePerCore float64, commitLatency time.Duration) uint64 {
+	return uint64(max(min(int64(requestRatePerCore/requestRateStep), int64(min(commitLatency, maxWriteInterval)/maxRoundInterval)), 1))
 }
 
 // chooseInterval is the batching rule. The delay is proportional to commitLatency, which bounds what a closed loop can lose.
@@ -114,9 +128,9 @@ func (b *Batcher) releaseWorkers() {
 }
 
 // WaitForRound takes its previous result, and lets a worker run once in each round. It does not block a worker that has missed one.
-func (b *Batcher) WaitForRound(previousNumber uint64) (roundNumber uint64) {
+func (b *Batcher) WaitForRound(previousNumber uint64) (roundNumber uint64, isWriteRound bool) {
 	if b.interval.Load() == 0 {
-		return previousNumber
+		return previousNumber, true
 	}
 	b.mutex.Lock()
 	awaited := b.next
@@ -128,7 +142,9 @@ func (b *Batcher) WaitForRound(previousNumber uint64) (roundNumber uint64) {
 	if awaited != nil && !isDue {
 		<-awaited.workersReleased
 	}
-	return b.roundNumber.Load()
+	// All workers have the same write rounds, so that they share a sync.
+	roundNumber, period := b.roundNumber.Load(), b.writePeriod.Load()
+	return roundNumber, roundNumber/period != previousNumber/period
 }
 
 // RoundReader schedules the reads of one connection. It implements framing.ReadSchedule.

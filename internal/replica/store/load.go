@@ -20,31 +20,34 @@ const (
 
 // Batcher spaces the cycles of a busy node's workers. It has the methods of pacing.Batcher.
 type Batcher interface {
-	SetLoad(writeRate float64, commitLatency time.Duration)
-	WaitForRound(previousNumber uint64) (roundNumber uint64)
+	SetLoad(requestRate, writeRate float64, commitLatency time.Duration)
+	WaitForRound(previousNumber uint64) (roundNumber uint64, isWriteRound bool)
 }
 
 // writeLoad measures the inputs of the batching rule.
 type writeLoad struct {
 	// writeCount is the writes admitted and the Raft entries received since sampledAt.
 	writeCount atomic.Int64
+	// requestCount counts the calls of all kinds in the same period.
+	requestCount atomic.Int64
 	// These belong to sampleWriteLoad. syncLatency is a moving average that one sync raises by at most an eighth.
 	sampledAt, syncLatency time.Duration
 	// saturationScore belongs to sampleSaturation; 0 <= saturationScore < 2*saturationSampleCount.
 	saturationScore int
 }
 
-// sampleWriteLoad returns the writes a second since its last call, and the duration of a round trip and a sync.
-func (s *Store) sampleWriteLoad(now time.Duration) (writeRate float64, commitLatency time.Duration) {
+// sampleWriteLoad returns the requests and writes a second since its last call, and the duration of a round trip and a sync.
+func (s *Store) sampleWriteLoad(now time.Duration) (requestRate, writeRate float64, commitLatency time.Duration) {
 	l := &s.writeLoad
-	writeRate = float64(l.writeCount.Swap(0)) / max(now-l.sampledAt, loadInterval).Seconds()
+	seconds := max(now-l.sampledAt, loadInterval).Seconds()
+	requestRate, writeRate = float64(l.requestCount.Swap(0))/seconds, float64(l.writeCount.Swap(0))/seconds
 	latest := time.Duration(s.syncer.lastLatency.Load())
 	l.sampledAt = now
 	if l.syncLatency == 0 {
 		l.syncLatency = latest
 	}
 	l.syncLatency += (min(latest, 2*l.syncLatency) - l.syncLatency) / 8
-	return writeRate, s.peers.GetView().RoundTrip + l.syncLatency
+	return requestRate, writeRate, s.peers.GetView().RoundTrip + l.syncLatency
 }
 
 // reactToLoad passes the last interval's load to the engine, the Batcher and the scheduler.

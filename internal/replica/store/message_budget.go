@@ -8,16 +8,19 @@ const maxCycleEntryBytes = 2 << 20
 // messageBudget spreads a backlog of Raft entries over several cycles. Replicas that catch up would otherwise hold up
 // requests, and make batches so large that each seals a memtable. The messages of one shard stay in order.
 type messageBudget struct {
-	usedBytes int
+	// freeBytes is negative once the cycle has used its budget, and 0 if it has none.
+	freeBytes int
 	deferred  []envelope
 	// deferredShards holds the shards of deferred.
 	deferredShards map[keyspace.ShardID]bool
 }
 
-// beginCycle returns the deferred messages, which the caller passes to admit before any newer one.
-func (b *messageBudget) beginCycle() []envelope {
-	deferred := b.deferred
-	*b = messageBudget{}
+// beginCycle returns the deferred messages, which the caller passes to admit before any newer one. Only a write round takes entries.
+func (b *messageBudget) beginCycle(isWriteRound bool) (deferred []envelope) {
+	if b.freeBytes = 0; isWriteRound {
+		deferred, b.deferred, b.freeBytes = b.deferred, nil, maxCycleEntryBytes
+		clear(b.deferredShards)
+	}
 	return deferred
 }
 
@@ -27,8 +30,8 @@ func (b *messageBudget) admit(received envelope) bool {
 	case b.deferredShards[received.shard]:
 	case len(received.message.Raft.GetEntries()) == 0:
 		return true
-	case b.usedBytes < maxCycleEntryBytes:
-		b.usedBytes += estimateMessageBytes(received.message)
+	case b.freeBytes > 0:
+		b.freeBytes -= estimateMessageBytes(received.message)
 		return true
 	case b.deferredShards == nil:
 		b.deferredShards = map[keyspace.ShardID]bool{}
@@ -38,3 +41,6 @@ func (b *messageBudget) admit(received envelope) bool {
 }
 
 func (b *messageBudget) hasDeferred() bool { return len(b.deferred) > 0 }
+
+// isExhausted reports whether a backlog remains, for which the next cycle should not wait.
+func (b *messageBudget) isExhausted() bool { return b.freeBytes < 0 && b.hasDeferred() }

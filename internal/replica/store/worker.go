@@ -43,6 +43,9 @@ type worker struct {
 
 	// The remaining fields belong to the cycle.
 	roundNumber uint64
+	// Unless isWriteRound is set, writes join deferredWrites, and messages defers the appends.
+	isWriteRound   bool
+	deferredWrites []*shard.Call
 	slots       map[keyspace.ShardID]*slot
 	// ordered holds the same slots, in order of creation.
 	ordered []*slot
@@ -122,8 +125,9 @@ func (w *worker) activate(slot *slot) {
 }
 
 func (w *worker) runCycle() {
-	if batcher := w.store.config.Batcher; batcher != nil && !w.messages.hasDeferred() {
-		w.roundNumber = batcher.WaitForRound(w.roundNumber)
+	w.isWriteRound = true
+	if batcher := w.store.config.Batcher; batcher != nil && !w.messages.isExhausted() {
+		w.roundNumber, w.isWriteRound = batcher.WaitForRound(w.roundNumber)
 	}
 	isStopping := w.store.ctx.Err() != nil
 	w.mutex.Lock()
@@ -137,11 +141,15 @@ func (w *worker) runCycle() {
 		w.closeReplicas(inbox)
 		return
 	}
-	w.dispatch(input{envelopes: w.messages.beginCycle()})
+	w.dispatch(input{envelopes: w.messages.beginCycle(w.isWriteRound)})
+	if w.isWriteRound {
+		w.dispatch(input{calls: w.deferredWrites})
+		w.deferredWrites = slices.Delete(w.deferredWrites, 0, len(w.deferredWrites))
+	}
 	for _, item := range inbox {
 		w.dispatch(item)
 	}
-	if w.messages.hasDeferred() {
+	if w.messages.hasDeferred() || len(w.deferredWrites) > 0 {
 		w.trigger.Fire()
 	}
 	w.spareInbox = slices.Delete(inbox, 0, len(inbox))
@@ -186,7 +194,7 @@ func (w *worker) dispatch(item input) {
 	if item.action != nil {
 		item.action()
 	}
-	writeCount := 0
+	requestCount, writeCount := 0, 0
 	for _, envelope := range item.envelopes {
 		if !w.deliverProbe(envelope) && w.messages.admit(envelope) {
 			writeCount += len(envelope.message.Raft.GetEntries())
@@ -194,15 +202,21 @@ func (w *worker) dispatch(item input) {
 		}
 	}
 	for _, call := range item.calls {
-		if slot := w.slots[keyspace.ShardID(call.Request.ShardId)]; slot != nil && slot.replica != nil {
+		if !w.isWriteRound && call.Request.IsWrite() {
+			w.deferredWrites = append(w.deferredWrites, call)
+		} else if slot := w.slots[keyspace.ShardID(call.Request.ShardId)]; slot != nil && slot.replica != nil {
 			if call.Request.IsWrite() {
 				writeCount++
 			}
 			slot.replica.Submit(call)
+			requestCount++
 			w.activate(slot)
 		} else {
 			w.Redirect(call)
 		}
+	}
+	if requestCount > 0 {
+		w.store.writeLoad.requestCount.Add(int64(requestCount))
 	}
 	if writeCount > 0 {
 		w.store.writeLoad.writeCount.Add(int64(writeCount))
@@ -269,7 +283,8 @@ func (w *worker) finishReplicas() {
 }
 
 func (w *worker) closeReplicas(inbox []input) {
-	w.spareInbox = nil
+	refuseCalls(w.deferredWrites)
+	w.spareInbox, w.deferredWrites = nil, nil
 	for _, item := range inbox {
 		refuseCalls(item.calls)
 	}

@@ -72,7 +72,7 @@ func (i *instance) run(disk, memory *fileSystem) {
 		},
 		SegmentBytes: c.config.SegmentBytes, LogKeepBytes: c.config.SegmentBytes, LogRetention: c.config.LogRetention, MinLease: c.config.MinLease,
 		FS: disk, BootFS: memory, ExitToken: i.exitToken, BootDirectory: "/",
-		Clock: i.clock, Runtime: &i.process, Caller: i.getEndpoint(), Exchanger: i.getEndpoint(),
+		Batcher: i.newBatcher(), Clock: i.clock, Runtime: &i.process, Caller: i.getEndpoint(), Exchanger: i.getEndpoint(),
 		OpenNetwork: func(config core.NetworkConfig) core.Network {
 			i.network = &peerNetwork{instance: i, config: config}
 			return i.network

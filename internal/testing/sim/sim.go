@@ -57,6 +57,8 @@ type Config struct {
 	CacheBytes int64
 	// AdmissionBytes limits the requests in progress on a node. Zero is the store's default.
 	AdmissionBytes int64
+	// RoundInterval, if set, makes all nodes work in rounds, as busy ones do.
+	RoundInterval time.Duration
 	// FlushInterval is the mean time between two flushes of an engine.
 	FlushInterval time.Duration
 
