@@ -66,6 +66,19 @@ Results are therefore passed on as they arrive. Write batches still take a gorou
 The gRPC put is worse, as it was before these changes (50 against 39 in one run). Its profile has the same shares, and the node makes 0.36 write calls for each instead of 0.27.
 The shorter rounds and coalescing of [the read tails](../measurements/read-tails.md) are the probable cause.
 
+## TLS and large values
+
+One run each of `interfaces --cores-per-node 1 --calls 5000 --tenants 100`, in calls a second without and with `--secure`. The differences are mostly within the noise.
+
+| | Go client | gRPC | HTTP |
+| --- | --- | --- | --- |
+| Put of 100 bytes | 16,500; 22,800 | 10,000; 7,000 | 8,300; 7,500 |
+| Get of 100 bytes | 36,600; 46,600 | 18,800; 16,300 | 15,400; 13,500 |
+| Put of 1 MiB | 120; 99 | 97; 80 | 109; 93 |
+| Get of 1 MiB | 993; 613 | 710; 437 | 670; 656 |
+
+Left for later: a node encodes a chunked response into a buffer of its own, which is 18% of a scan of 6.5 KiB values, and base64 is 35% of an HTTP page with a large value.
+
 ## Time in the Go client and the generator
 
 A read was thought to spend over a millisecond in the client, partly because Go's timers wake the generator in whole milliseconds. An instrumented `parcel` at 225,000 a second on the six-node rig,
