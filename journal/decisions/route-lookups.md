@@ -26,7 +26,7 @@ The first version listed all local replicas four times a second for these answer
 ## Measurements
 
 Six nodes and one process with 300 clients shared three cores of a busy host, with data on tmpfs. There were 10,000 shards and 9,000 tenants, and 1,000 uniform operations a second for 15 s, so nearly every request
-was its client's first to that tenant. One node was killed after 5 s. The builds of the client alternated against one cluster. 40,000 shards and 1,000 clients did not fit these cores, and are not measured.
+was its client's first to that tenant. One node was killed after 5 s. The builds of the client alternated against one cluster.
 
 | | Whole directory, three runs | Lookups, three runs |
 | --- | --- | --- |
@@ -38,3 +38,11 @@ was its client's first to that tenant. One node was killed after 5 s. The builds
 
 One client alone had a p99 of 0.8 s through the same crash. The last run with the whole directory showed almost no effect of the crash, for an unknown reason; the killed node may have led few shards.
 The version that listed all local replicas lost 1,082 operations in one run.
+
+## At 40,000 shards
+
+Six two-core nodes and one process with 1,000 clients ran 5,000 uniform operations a second over 9,000 tenants, with data on tmpfs. One node was killed, and restarted 9 s later.
+In one run on 18 mostly idle cores **none of 150,000 operations failed.** A client connected with 9.2 KB of traffic and 145 KB of heap. The restarted node was ready after 2.9 s.
+
+The slowest request took 4.1 s of its 5 s, and the cluster needed 14 s to start and 15 s to restart. The clients were not the cause: the nodes' [elections timed out behind each other](../bugs/starved-restart.md).
+On the same cores at a load average above 100, requests failed even before the crash, so that run says nothing.
