@@ -45,4 +45,17 @@ Six two-core nodes and one process with 1,000 clients ran 5,000 uniform operatio
 In one run on 18 mostly idle cores **none of 150,000 operations failed.** A client connected with 9.2 KB of traffic and 145 KB of heap. The restarted node was ready after 2.9 s.
 
 The slowest request took 4.1 s of its 5 s, and the cluster needed 14 s to start and 15 s to restart. The clients were not the cause: the nodes' [elections timed out behind each other](../bugs/starved-restart.md).
-On the same cores at a load average above 100, requests failed even before the crash, so that run says nothing.
+
+The builds before and after the pacing of timers then alternated on 12 cores of their own, three times each, with 80,000 operations and the node down for 7 s.
+
+| | Without pacing | With pacing |
+| --- | --- | --- |
+| Failed operations | 5; 10; 2 | **0; 0; 0** |
+| Read p99 | 2.4 to 2.7 s | 130 to 215 ms |
+| Slowest request | 4.9 to 5.0 s | 0.6 to 0.9 s |
+| Start of the cluster; one node's elections in it | 15 to 18 s; 62,000 to 88,000 | 3.7 to 5.0 s; 6,400 to 9,200 |
+| Restart of one node under load | 3.9 to 4.5 s | 2.4 to 3.0 s |
+| Restart of all nodes | 15 to 18 s | 6.3 to 8.1 s |
+
+On shared cores at a load average of 65 to 80, the build without pacing failed 91% of the operations in one run, and that with it 2% and none. At an average above 100 the latter failed requests even before the crash.
+A client's heap was measured only after it had connected.

@@ -3,6 +3,8 @@
 **Goal.** At 65% of peak, a zone is down for 60 s and returns. 99.99% of the requests succeed outside the first second, and latency is normal within 60 s of the return.
 One earlier run, by a script that checked no answer, failed 28% of the requests a minute after the return. It preceded the [log retention](../decisions/log-retention.md), the [brake on optional moves](../decisions/move-operator.md) and the fetches outside the worker.
 
+**The goal for latency was met, and that for success was missed: 99.12%.**
+
 **Method.** `bench zone-failure --load-processes 3`: six one-core nodes, 40 shards, and `kv` with 480,000 keys. Up to three such rigs shared an otherwise idle machine of 32 virtual cores, ten each. Each row is one run. No answer was wrong.
 
 ## Which peak
@@ -18,8 +20,15 @@ Why more clients measure more was not traced. They were refused at times, and ra
 | 196,500 | Disk | 91.2% | 614; 516 ms | Over 70 s | 30, of 2.3 GB | 0 |
 | 188,600 | tmpfs | 90.3% | 713; 590 ms | Over 70 s | 32, of 2.2 GB | 0 |
 | 97,500 | tmpfs | 99.915% | 543; 23 ms | 21 s | 42, of 1.3 GB | 0 |
+| **125,170, which is 65% of the measured peak** | Disk | **99.12%** | 80; 38 ms | 53 s | 48, of 1.9 GB | 0 |
+| 97,500 | Disk | 99.85% | 1,466; 30 ms | 22 s | 29, of 0.9 GB | 2 |
 
-At 97,500 all 10,687 failures were refusals in seconds 4 to 9 of the outage, and none followed the return. During the catch-up, each second's p99 was 15 to 96 ms.
+The last two rows have the change of finding 1, and started no repair. The virtual cores waited for 124 s in all during their 260 s, and hardly at all in the first three runs.
+
+At 125,170 nothing failed while the zone was down, and latency was normal 40 s after the return. All 142,317 failures were refusals: 83% in seconds 4 to 7 after the return, when the copies began,
+and the rest in seconds 35 to 38, when the first returning node got leaderships at a read amplification of 12. The second run at 97,500 refused requests before the fault too, so its latencies say little.
+
+In the first run at 97,500 all 10,687 failures were refusals in seconds 4 to 9 of the outage, and none followed the return. During the catch-up, each second's p99 was 15 to 96 ms.
 The p99 also rose to about 1.5 s for a few seconds at a time, before, during and after the outage. Its cause was not traced.
 
 ## Findings
@@ -30,6 +39,14 @@ The p99 also rose to about 1.5 s for a few seconds at a time, before, during and
    Waiting for any target that is catching up was rejected, because one that never catches up would block the repair. Without the least silence, a node that keeps crashing would.
 2. **At these rates the log does not last for 60 s.** At 97,500 a second a node logs about 17 MB a second, and reaches the limit of 1 GiB just before the return, so every shard needs a snapshot.
    That is the cheaper way here: the snapshots were 1.3 GB, and the two logs would have been 2 GB. The limit was left alone.
-3. **No node took itself for slow,** in any run. The earlier run had 15 such handovers.
+3. **No leader took itself for slow.** The earlier run had 15 such handovers. One returning node did twice, while it led nothing.
 4. **Open: an overloaded cluster does not use its returning nodes.** In the two overloaded runs those were partly idle and led nothing for 70 s, while the others refused requests.
    A node gets no leadership until all its shards are current, and the saturated leaders sent too slowly for that. Offering it the shards that are current, if their leader refuses requests, was not tried.
+5. **Open: only the receiver paces a copy, by its own requests.** A returning node has none, so the senders, which are at 99% of their cores, copy at full speed.
+   That fits the refusals at the start of the catch-up. Applying the receiver's rule to the sender's requests, and to the fetches from the log, is the next thing to try.
+6. **Open: leaderships return before the compactions have finished.** The snapshots leave a read amplification of 12 to 17, and both later runs refused requests while it fell.
+
+## One node
+
+`bench node-failure --cores-per-node 1 --peak 150000 --load-processes 3` offers 105,000 a second, which is 70% of that figure and 55% of the peak above. In one run no request failed, and the repair took 31 s.
+The p99 over all shards was 373 ms for reads and 377 ms for writes. Probes of the shards that the node did not lead had 24 and 43 ms.
