@@ -57,5 +57,5 @@ The builds before and after the pacing of timers then alternated on 12 cores of 
 | Restart of one node under load | 3.9 to 4.5 s | 2.4 to 3.0 s |
 | Restart of all nodes | 15 to 18 s | 6.3 to 8.1 s |
 
-On shared cores at a load average of 65 to 80, the build without pacing failed 91% of the operations in one run, and that with it 2% and none. At an average above 100 the latter failed requests even before the crash.
+On shared cores at a load average of 37 to 80, the build without pacing failed 91% and 11% of the operations, and that with it 2% and none. At an average above 100 the latter failed requests even before the crash.
 A client's heap was measured only after it had connected.

@@ -46,7 +46,7 @@ type worker struct {
 	// Unless isWriteRound is set, writes join deferredWrites, and messages defers the appends.
 	isWriteRound   bool
 	deferredWrites []*shard.Call
-	slots       map[keyspace.ShardID]*slot
+	slots          map[keyspace.ShardID]*slot
 	// ordered holds the same slots, in order of creation.
 	ordered []*slot
 	// active slots have input for this cycle. waiting slots have messages that wait for a sync.
