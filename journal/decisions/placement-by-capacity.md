@@ -15,7 +15,7 @@ A temporary patch logged the controller's input each second. Each machine record
 
 ## Runs
 
-Each row is one run, and all but the first count is from 30 s on, of 5.7 or 7.3 million requests. A machine is *contended* if its mean steal time exceeds half a core. The p99 is that of the median second.
+Each row is one run. The last three columns are from 30 s on, which is 5.7 or 7.3 million requests. A machine is *contended* if its mean steal time exceeds half a core. The p99 is that of the median second.
 
 | Cluster | Drift | Planner | Contended | Failed in the first 30 s | Failed later | p99, ms | Splits, changes of replicas, transfers |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -27,13 +27,18 @@ Each row is one run, and all but the first count is from 30 s on, of 5.7 or 7.3 
 | 3 | Slow | By speed | 15 | 84,399 | 8,245 | 137 | 106, 117, 228 |
 | 3 | Fast | By rate | 12 | 71,631 | 29,867 | 87 | 65, 145, 333 |
 | 3 | Fast | By speed | 10 | 26,259 | 35,871 | 688 | 140, 291, 502 |
+| 4 | Fast | By the majority's speed | 2 | 4,391 | 0 | 25 | 46, 132, 316 |
+| 4 | Fast | By rate | 1 | 21,474 | 0 | 23 | 46, 81, 265 |
 
-Cluster 2 looks like a fix and shows nothing: its machines were quiet, and the other planner did not run there.
+Cluster 2 looked like a fix, but its machines were quiet. On cluster 4, which was as quiet, the planner by rate refused nothing after 30 s either, so the drift is not the cause. The four clusters took 107 core-hours.
+
+Question 4 stays open for the same reason. That variant was a temporary patch of `69884883`: a shard's weight is divided by the second lowest speed of its nodes, which is at least 1/4, and transfers treat all nodes as equal.
+A further comparison should make the contention itself, on chosen machines, because half of the clusters had too little.
 
 ## Cause
 
 **A replica set refuses when both followers are on contended machines.** After 30 s, the planner by rate had nine episodes of refusals. In every one, each follower of the leader's hottest shard had 0.39 to 1.09 cores of steal time.
-In four the leader had at most 0.04. One such leader was 42% busy with a median write of 1.5 s, for 10 s, at 1,000 to 1,400 requests a second. A quiet node served 7,500 a second at a median of 26 ms.
+In four the leader had at most 0.04. One such leader was 42% busy with a median write of 1.5 s, for 10 s, at 1,000 to 1,400 requests a second. Another node served 7,500 a second at a median of 26 ms.
 
 The planner keeps such a set at the mean rate. It even moved two shards to one whose median writes took 10 to 60 ms, 7 s before it refused. A slow node also hands over its leaderships, so in five episodes one leader had 3,200 to 4,300 requests a second.
 
@@ -43,8 +48,8 @@ These guesses were wrong, or do not matter at this size:
 | --- | --- |
 | A growing tenant spreads too late | It was on most of the 60 nodes within 25 s of the start of loading |
 | The last shard outgrows its node, so it should split ahead | The refusing leader's hottest shard had 166 to 1,646 requests a second |
-| Three copies in turn are too slow | Hot shards had 1 to 40 MiB, and a whole move took 3 to 6 s even from a contended set. One step for all three replicas would save at most two thirds of that |
-| Refused requests must count as load | The median write passed 20 ms some seconds before the first refusal |
+| Three copies in turn are too slow | Most hot shards had under 40 MiB. In one traced episode, a whole move off a contended set took 3 to 6 s. One step for all three replicas would save at most two thirds of that |
+| Refused requests must count as load | In the three traced episodes, the median write passed 20 ms seconds before the first refusal |
 | The nodes that lead nothing are a fault of balancing | They are the contended ones, which hand over their leaderships |
 
 The failures of the first 30 s come from the change from loading all keys to reading the newest, and end after 10 to 15 s.
@@ -66,7 +71,7 @@ The model got machines that batch, queue, wait for a majority and are contended 
 | Harsher machines, fast drift: by rate, by speed, and with speeds of at least 1/2 | 2.0%, 0.30%, 0.25% | 58, 95, 76 | 160, 206, 217 |
 
 **A model that reproduces the failure can still mispredict the cure.** On cluster 3 a third of the nodes fell to half their speed or less, and stayed there. A contended machine is 70 to 90% busy even when it leads nothing, so relief did not end its measurement as slow.
-The others then led up to 2.7 times the mean, and refused at 2,300 to 4,000 requests a second with a steal time that had been harmless. The model's nodes do not fail at such a rate. Why real ones do, while 70 to 90% busy, is not known.
+The others then led up to 2.7 times the mean, and refused at 2,300 to 4,000 requests a second. In four of the twelve episodes, no node of the set had more than half a core of steal time. Why they refuse at that rate, while 60 to 90% busy, is not known.
 
 Three changes in that commit do not depend on speeds. In the model of `TestRecentKeysAreRelievedOnUnequalNodes` they took the refusals of the new planner from 0.66% to none, against 0.04% before it. They were not measured alone on real nodes, and are removed too.
 
