@@ -51,6 +51,17 @@ Mapped reads take 0.4 µs instead of 1.5, but count as resident memory, and a pa
 
 A compaction filter remains the largest bound. The sweep, its index and the compaction of its deletions are an estimated 28% of the engine. It needs a fork of Pebble, and a new proof of G3 for holds, splits and imports.
 
+## All changes together
+
+| Rig | µs before | µs after | Gets before and after, % of a node |
+| --- | --- | --- | --- |
+| Main, one run each on different hosts, with the prototype's settings | 69.2 | 62.9 | |
+| Many keys, likewise | 70.1, with 409 bytes billed | 66.7, with 566 | 18.8; 11.5 |
+| Three one-core nodes of 256 MiB and 700,000 keys, alternated on a busy machine | 123.7, 122.6, 115.4 | 120.4, 115.6, 120.1 | 16, 18, 14; 13, 11, 12 |
+
+The last row's nodes were saturated, and its totals show no gain beyond the noise. The goal of 35 µs is far off. `--memory` is unchanged.
+Memtables are up to a seventh smaller from 256 MiB to 2 GiB, so a restart should replay no more. That was not timed.
+
 ## A load that outruns compaction
 
 Three nodes with `--memory 256MiB` and two scheduler slots each shared eight cores with their load, on tmpfs. They loaded 30 million keys of 64 bytes in order, and then served uniform gets for 4 s, twice.
@@ -60,9 +71,15 @@ Three nodes with `--memory 256MiB` and two scheduler slots each shared eight cor
 | Before | 169,000 | 58 | 4,500; 4,300 | 347 |
 | A level 0 threshold of 8 | 167,000 | 18 | 9,300; 9,100 | 322 |
 | That, with a delay for each byte from 10 sublevels on | 154,000 | 8 | 97,900; 107,800 | 275 |
+| **Shipped: a delay for each entry**, in three runs | 158,000 | 10 | 90,000; 88,400 | 278 |
+| | 156,000 | 17 | 33,100; 45,900 | 285 |
+| | 165,000 | 11 | 50,700; 55,200 | 306 |
 
 The state after the load is stable: gets that miss the filters take 70 to 82% of the CPU, which leaves compactions 5 to 11%. So it must not be reached.
 The shipped delay is for each entry instead of each byte, since a value in a blob file costs compactions nothing. It is at most 16 µs, because Raft snapshots deepen level 0 too.
+
+**The collapse is gone, but the goal of 100,000 is missed.** The shipped delay skips pauses below 100 µs, so it is weaker than the prototype, whose single run may also have been lucky.
+An earlier or steeper delay is untested. Sweeps, compactions and searches for split keys still took 30 to 47% of a node during those gets.
 
 ## Large values
 
@@ -77,3 +94,7 @@ The cleaner's threshold now rises to 60% of garbage, at a free space of 1.4 time
 
 The level 0 threshold accounts for 0.025 of that. Separating values from 256 bytes on saved 0.02 more, and was not kept.
 On a cluster at 72,000 operations a second and 156 µs, the engine is the smaller part: workers take 24%, the log's writes and syncs 20%, socket writes 13%, gets 8% and sweeps 4%.
+That run ended before the cleaner started.
+
+One run of 40 s after 85 s, with 300,000 keys, a retention of 10 s and the cleaner at work, took 133 µs. The device wrote 473 MB/s, about 1.44 bytes for each byte of a replica. **Both goals, 80 µs and 1.3, are missed.**
+That run also had pauses of up to 2 s, and refused 0.8% of its requests. The host withheld 45 core-seconds, and the cause was not traced.
