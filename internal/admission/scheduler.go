@@ -68,9 +68,11 @@ func (u *usage) add(added usage, sign int64) {
 type tenantState[Call any] struct {
 	id uint64
 	usage
-	// queue is empty unless startedBytes >= window.limitBytes > 0.
-	queue        []queuedCall[Call]
-	startedBytes int64
+	// queue is empty while the window admits the tenant. startedCount and startedBytes omit it.
+	queue                      []queuedCall[Call]
+	startedCount, startedBytes int64
+	// resultBytes is the largest debt from one of its results, and falls with the debt. Each started request is expected to add that much.
+	resultBytes int64
 	// sample covers the time until sampledAt.
 	sample    tenantSample
 	sampledAt time.Duration
@@ -105,7 +107,7 @@ func (s *Scheduler[Call]) Admit(call Call, request *wire.Request, now, deadline 
 			s.addUsage(tenant, request.ShardId, added, -1)
 			return Refused
 		}
-		if !s.window.admits(tenant.startedBytes) {
+		if !s.window.admits(tenant.getExpectedBytes(), tenant.sample.debtBytes) {
 			tenant.queue = append(tenant.queue, queuedCall[Call]{call, added.bytes, deadline})
 			return Queued
 		}
@@ -122,9 +124,14 @@ func (s *Scheduler[Call]) Finish(request *wire.Request, response *wire.Response,
 	tenant := s.openTenant(request.TenantId)
 	tenant.advanceSample(now)
 	s.addUsage(tenant, request.ShardId, finished, -1)
-	tenant.startedBytes -= finished.bytes
+	tenant.startedCount, tenant.startedBytes = tenant.startedCount-1, tenant.startedBytes-finished.bytes
 	if response.Code == wire.Code_CODE_OK {
-		s.window.recordSuccess(&tenant.sample, request, finished.bytes, response, latency)
+		resultBytes := int64(len(response.Value))
+		for _, item := range response.Items {
+			resultBytes += int64(len(item.Key) + len(item.Value))
+		}
+		tenant.resultBytes = max(tenant.resultBytes, resultBytes-largeBytes)
+		s.window.recordSuccess(&tenant.sample, request, finished.bytes, resultBytes, latency)
 	}
 	return s.startQueued(tenant, nil)
 }
@@ -141,9 +148,11 @@ func (s *Scheduler[Call]) EndInterval(now, syncLatency time.Duration) (started, 
 	clear(s.indexes)
 	keptCount := 0
 	for index := range s.tenants {
-		if tenant := &s.tenants[index]; tenant.count > 0 {
+		tenant := &s.tenants[index]
+		if debtBytes := s.window.repayDebt(tenant.sample.debtBytes); tenant.count > 0 || debtBytes > 0 {
+			tenant.resultBytes = min(tenant.resultBytes, tenant.sample.debtBytes)
+			tenant.sample = tenantSample{peakBytes: tenant.getExpectedBytes(), debtBytes: debtBytes}
 			expired = tenant.takeExpired(expired, now)
-			tenant.sample = tenantSample{peakBytes: tenant.startedBytes}
 			started = s.startQueued(tenant, started)
 			s.tenants[keptCount], s.indexes[tenant.id] = *tenant, keptCount
 			keptCount++
@@ -220,7 +229,7 @@ func (s *Scheduler[Call]) observeLoad(now time.Duration) (isOverloaded bool) {
 }
 
 func (s *Scheduler[Call]) startQueued(tenant *tenantState[Call], started []Call) []Call {
-	for len(tenant.queue) > 0 && s.window.admits(tenant.startedBytes) {
+	for len(tenant.queue) > 0 && s.window.admits(tenant.getExpectedBytes(), tenant.sample.debtBytes) {
 		tenant.start(tenant.queue[0].byteCount)
 		started = append(started, tenant.queue[0].call)
 		tenant.queue[0], tenant.queue = queuedCall[Call]{}, tenant.queue[1:]
@@ -230,20 +239,25 @@ func (s *Scheduler[Call]) startQueued(tenant *tenantState[Call], started []Call)
 
 func (t *tenantState[Call]) advanceSample(now time.Duration) {
 	if now > t.sampledAt {
-		t.sample.byteMicroseconds += t.bytes * (now.Microseconds() - t.sampledAt.Microseconds())
+		t.sample.byteMicroseconds += (t.bytes + t.sample.debtBytes) * (now.Microseconds() - t.sampledAt.Microseconds())
 		t.sampledAt = now
 	}
 }
 
+func (t *tenantState[Call]) getExpectedBytes() int64 {
+	return t.startedBytes + t.startedCount*t.resultBytes
+}
+
 func (t *tenantState[Call]) start(byteCount int64) {
-	t.startedBytes += byteCount
-	t.sample.peakBytes = max(t.sample.peakBytes, t.startedBytes)
+	t.startedCount, t.startedBytes = t.startedCount+1, t.startedBytes+byteCount
+	t.sample.peakBytes = max(t.sample.peakBytes, t.getExpectedBytes())
 }
 
 func (t *tenantState[Call]) takeExpired(expired []Call, now time.Duration) []Call {
 	t.queue = slices.DeleteFunc(t.queue, func(queued queuedCall[Call]) bool {
 		if queued.deadline <= now {
-			expired, t.startedBytes = append(expired, queued.call), t.startedBytes+queued.byteCount
+			expired = append(expired, queued.call)
+			t.start(queued.byteCount)
 		}
 		return queued.deadline <= now
 	})

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -91,6 +92,8 @@ type nodeModel struct {
 	serviceTime, commitLatency, syncLatency time.Duration
 	// extraLatency is added for the tenants with one caller.
 	extraLatency time.Duration
+	// byteTime is added to serviceTime for each byte of a value.
+	byteTime time.Duration
 
 	now, idleAt time.Duration
 	// running ascends by answeredAt.
@@ -131,7 +134,7 @@ func (m *nodeModel) send(call *modelCall) {
 
 func (m *nodeModel) start(calls ...*modelCall) {
 	for _, call := range calls {
-		m.idleAt = max(m.idleAt, m.now) + m.serviceTime
+		m.idleAt = max(m.idleAt, m.now) + m.serviceTime + m.byteTime*time.Duration(len(call.request.Value)+len(call.response.Value))
 		call.answeredAt, m.running = m.idleAt+m.commitLatency, append(m.running, call)
 	}
 }
@@ -173,6 +176,44 @@ func TestFloodsLeaveASmallTenantItsLatency(t *testing.T) {
 		require.Less(t, slices.Max(m.latencies[0]), 20*time.Millisecond, "beside %d callers", floods)
 		require.Greater(t, totalCount, 95_000, "beside %d callers", floods)
 	}
+}
+
+// addLargeFlood adds a tenant whose puts or gets each take the node 8 ms.
+func (m *nodeModel) addLargeFlood(operation wire.Operation, callerCount int) *nodeModel {
+	m.latencies, m.byteTime = append(m.latencies, nil), 2*time.Nanosecond
+	request, response := newPut(uint64(len(m.latencies)), 1), &wire.Response{}
+	if request.Operation = operation; request.IsWrite() {
+		request.Value = make([]byte, keyspace.MaxValueBytes)
+	} else {
+		response.Value = make([]byte, keyspace.MaxValueBytes)
+	}
+	for range callerCount {
+		m.send(&modelCall{request: request, response: response})
+	}
+	return m
+}
+
+func TestFloodOfLargeValuesDelaysFewRequestsOfOthers(t *testing.T) {
+	for _, operation := range []wire.Operation{wire.Operation_OPERATION_PUT, wire.Operation_OPERATION_GET} {
+		m := newNodeModel(time.Millisecond).addTenants(1).addLargeFlood(operation, 32)
+		counts, _ := m.run(4 * time.Second).measure()
+		slices.Sort(m.latencies[0])
+		require.Less(t, m.latencies[0][counts[0]*99/100], 2*time.Millisecond, "p99 beside %s", operation)
+		require.GreaterOrEqual(t, counts[1], 2, "%s in two seconds", operation)
+
+		counts, _ = newNodeModel(time.Millisecond).addLargeFlood(operation, 32).measure()
+		require.Greater(t, counts[0], 230, "%s of a tenant alone", operation)
+	}
+}
+
+func TestOneLargeValueDelaysNoRequestOfItsTenant(t *testing.T) {
+	s, large := NewScheduler[int](schedulerCapacity, 1), newPut(1, 1)
+	s.window.limitBytes, large.Value = minWindowBytes, make([]byte, keyspace.MaxValueBytes)
+	for range 2 {
+		require.Equal(t, Started, s.Admit(0, large, 1, time.Hour))
+		s.Finish(large, &wire.Response{}, 1, time.Millisecond)
+	}
+	require.Equal(t, Queued, s.Admit(0, newPut(1, 1), 1, time.Hour))
 }
 
 func TestTwoFloodsAloneGetEqualThroughput(t *testing.T) {
