@@ -97,6 +97,7 @@ linters:
             "**/internal/cluster/reporting/*.go", "**/internal/cluster/status/*.go", "**/internal/cluster/rebuild/*.go", "**/internal/kvclient/*.go"]
           deny: *module
           allow:
+            - github.com/driftproof/driftproof/internal/admission
             - github.com/driftproof/driftproof/internal/cluster/agent
             - github.com/driftproof/driftproof/internal/cluster/catalog
             - github.com/driftproof/driftproof/internal/cluster/placement

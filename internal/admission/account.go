@@ -6,7 +6,10 @@
 // Owners that wait are served by deficit round robin. journal/decisions/admission-queue.md has the alternatives.
 package admission
 
-import "github.com/driftproof/driftproof/internal/wire"
+import (
+	"github.com/driftproof/driftproof/internal/base/task"
+	"github.com/driftproof/driftproof/internal/wire"
+)
 
 const (
 	// SmallBytes is the most data of a small request or response. Small ones never wait.
@@ -32,12 +35,12 @@ type Account struct {
 // NewAccount returns an account of capacity bytes in all.
 func NewAccount(capacity int64) *Account {
 	calls, streams := newLargeDataQueue(capacity/4), newLargeDataQueue(capacity/4)
-	return &Account{Small: NewQueue(capacity/2 - calls.reserveCapacity - streams.reserveCapacity), Calls: calls, Streams: streams}
+	return &Account{Small: NewQueue(task.System{}, capacity/2-calls.reserveCapacity-streams.reserveCapacity), Calls: calls, Streams: streams}
 }
 
 // newLargeDataQueue lets one connection hold two fifths of capacity instead of a third, because few large results fit at all.
 func newLargeDataQueue(capacity int64) *Queue {
-	queue := NewQueue(capacity)
+	queue := NewQueue(task.System{}, capacity)
 	queue.reserveCapacity, queue.connectionDivisor = capacity/reserveDivisor, 2
 	return queue
 }

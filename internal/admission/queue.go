@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/driftproof/driftproof/internal/base/task"
 )
 
 // maxTurnLength requests of one connection are admitted before the next connection of their owner. A client sends
@@ -13,6 +15,7 @@ const maxTurnLength = 4
 
 // Queue shares a number of bytes between owners. It is safe for concurrent use.
 type Queue struct {
+	runtime  task.Runtime
 	capacity int64
 	// reserveCapacity is in addition to capacity. The largest requests do not fit it, so no number of slow ones exhausts it.
 	reserveCapacity int64
@@ -62,12 +65,12 @@ type waiter struct {
 	connection  any
 	byteCount   int64
 	arrivedAt   time.Time
-	admitted    chan struct{}
+	admitted    task.Signal
 }
 
 // NewQueue returns a queue of capacity bytes.
-func NewQueue(capacity int64) *Queue {
-	return &Queue{capacity: capacity, connectionDivisor: 1, shares: map[Owner]*share{}, connectionBytes: map[connectionKey]int64{}}
+func NewQueue(runtime task.Runtime, capacity int64) *Queue {
+	return &Queue{runtime: runtime, capacity: capacity, connectionDivisor: 1, shares: map[Owner]*share{}, connectionBytes: map[connectionKey]int64{}}
 }
 
 // HasWaiter reports whether a request of owner waits.
@@ -180,7 +183,7 @@ func (q *Queue) tryGrow(s *share, r *Reservation, byteCount int64) bool {
 }
 
 func (q *Queue) recordRefusal(s *share, r *Reservation) {
-	if s.refusedAt = time.Now(); s.heldBytes == r.byteCount {
+	if s.refusedAt = q.runtime.Now(); s.heldBytes == r.byteCount {
 		q.exhaustedAt = s.refusedAt
 	}
 }
@@ -219,7 +222,7 @@ func (q *Queue) tryReclaim(lender *waiter) bool {
 		return false
 	}
 	q.setBytes(q.shares[r.owner], r, r.byteCount, 0, r.hasPassed)
-	close(lender.admitted)
+	lender.admitted.Set()
 	return true
 }
 
@@ -249,7 +252,7 @@ func (q *Queue) admitWaiters() {
 		next.deficitBytes = max(next.deficitBytes-first.byteCount, -q.getMaxCharge())
 		next.turnLength++
 		q.removeWaiter(next, 0)
-		close(first.admitted)
+		first.admitted.Set()
 	}
 }
 

@@ -28,7 +28,7 @@ func fillShare(queue *Queue, tenantID uint64, connection any, byteCount int64) (
 }
 
 func TestEachOwnerLeavesAsMuchAsItHolds(t *testing.T) {
-	queue := NewQueue(testCapacity)
+	queue := NewQueue(task.System{}, testCapacity)
 	for tenantID := range uint64(5) {
 		require.EqualValues(t, testCapacity>>(tenantID+1), fillShare(queue, tenantID, nil, 1<<10))
 	}
@@ -36,7 +36,7 @@ func TestEachOwnerLeavesAsMuchAsItHolds(t *testing.T) {
 
 func TestLargestRequestFitsBesideAnyOneOwner(t *testing.T) {
 	for _, byteCount := range []int64{1 << 10, 3 << 20, testCapacity / 2} {
-		queue := NewQueue(testCapacity)
+		queue := NewQueue(task.System{}, testCapacity)
 		fillShare(queue, 1, nil, byteCount)
 		require.True(t, new(queue.NewReservation(Owner{TenantID: 2}, nil)).TryResize(10*testCapacity), "beside reservations of %d bytes", byteCount)
 	}
@@ -44,7 +44,7 @@ func TestLargestRequestFitsBesideAnyOneOwner(t *testing.T) {
 
 func TestSlowConnectionsLeaveRoomToAFastOneOfTheirOwner(t *testing.T) {
 	const connectionCount, responseBytes = 32, 16 << 10
-	queue := NewQueue(testCapacity)
+	queue := NewQueue(task.System{}, testCapacity)
 	for isGrowing := true; isGrowing; {
 		isGrowing = false
 		for connection := range connectionCount {
@@ -74,7 +74,7 @@ func TestConnectionThatWaitsForItsOwnBytesDelaysNoOther(t *testing.T) {
 type flood struct{ callerCount, byteCount int64 }
 
 func measureAdmittedBytes(t *testing.T, floods ...flood) []int64 {
-	queue, admittedBytes := NewQueue(testCapacity), make([]int64, len(floods))
+	queue, admittedBytes := NewQueue(task.System{}, testCapacity), make([]int64, len(floods))
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
 	var callers sync.WaitGroup
@@ -110,7 +110,7 @@ func TestWaitingOwnersGetEqualBytes(t *testing.T) {
 
 func TestOwnerThatWaitsForItsOwnBytesDelaysNobody(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		queue := NewQueue(testCapacity)
+		queue := NewQueue(task.System{}, testCapacity)
 		fillShare(queue, 1, nil, 1<<20)
 		wait := new(queue.NewReservation(Owner{TenantID: 1}, nil)).Enqueue(nil, 1<<20, 5*time.Second)
 		other := queue.NewReservation(Owner{TenantID: 2}, nil)
@@ -124,7 +124,7 @@ func TestOwnerThatWaitsForItsOwnBytesDelaysNobody(t *testing.T) {
 
 func TestRequestIsRefusedAtOnceBehindAStandingQueue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		queue := NewQueue(testCapacity)
+		queue := NewQueue(task.System{}, testCapacity)
 		fillShare(queue, 0, nil, 1<<20)
 		new(queue.NewReservation(Owner{}, nil)).Enqueue(nil, 1<<20, time.Minute)
 		time.Sleep(3 * time.Second)
@@ -137,7 +137,7 @@ func TestRequestIsRefusedAtOnceBehindAStandingQueue(t *testing.T) {
 }
 
 func TestOversizedRequestsOfAllOwnersRunOneAtATime(t *testing.T) {
-	queue := NewQueue(testCapacity)
+	queue := NewQueue(task.System{}, testCapacity)
 	tryRequest := func(tenantID uint64, requestBytes int64) bool {
 		memory, byteCount := queue.NewRequestReservation(Owner{TenantID: tenantID}, requestBytes)
 		return memory.TryResize(byteCount)
@@ -195,7 +195,7 @@ func TestSlowTransfersAboveTheCapacityComplete(t *testing.T) {
 		{2, testCapacity / 2, 90 * time.Second}, {3, 2 * testCapacity, 5 * time.Minute},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			queue := NewQueue(testCapacity)
+			queue := NewQueue(task.System{}, testCapacity)
 			ctx, cancel := context.WithTimeout(t.Context(), time.Duration(test.clientCount)*(test.duration+time.Second))
 			defer cancel()
 			var clients sync.WaitGroup
@@ -215,7 +215,7 @@ func TestSlowTransfersAboveTheCapacityComplete(t *testing.T) {
 func TestStalledTransferEndsSoonerIfItsMemoryIsNeeded(t *testing.T) {
 	for waiterID, expected := range map[uint64]time.Duration{1: stallTimeout, 2: maxStallTimeout} {
 		synctest.Test(t, func(t *testing.T) {
-			queue, startedAt := NewQueue(testCapacity), time.Now()
+			queue, startedAt := NewQueue(task.System{}, testCapacity), time.Now()
 			go func() {
 				time.Sleep(time.Second) // The waiter's timeout ends after stallTimeout.
 				assert.True(t, tryUpload(t.Context(), queue, waiterID, 4<<20, time.Millisecond))
@@ -229,7 +229,7 @@ func TestStalledTransferEndsSoonerIfItsMemoryIsNeeded(t *testing.T) {
 
 func TestFastBatchIsAdmittedAfterAStalledUploadOfItsTenant(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		queue := NewQueue(testCapacity)
+		queue := NewQueue(task.System{}, testCapacity)
 		require.False(t, tryUpload(t.Context(), queue, 1, testCapacity/2, 24*time.Hour))
 		go tryUpload(t.Context(), queue, 2, testCapacity/2, 30*time.Second)
 		time.Sleep(5 * time.Second)
@@ -239,7 +239,7 @@ func TestFastBatchIsAdmittedAfterAStalledUploadOfItsTenant(t *testing.T) {
 
 func TestFastBatchIsAdmittedAfterASlowUploadOfItsTenant(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		queue := NewQueue(testCapacity)
+		queue := NewQueue(task.System{}, testCapacity)
 		time.AfterFunc(time.Second, func() { tryUpload(t.Context(), queue, 2, testCapacity/2, 55*time.Second) })
 		tryUpload(t.Context(), queue, 1, testCapacity/2, 6*time.Second)
 		time.Sleep(20 * time.Second)
@@ -316,7 +316,7 @@ func TestSlowUploadsHoldOnlyTheirBuffers(t *testing.T) {
 
 func TestSlowOversizedUploadDelaysNoFastOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		queue := NewQueue(testCapacity)
+		queue := NewQueue(task.System{}, testCapacity)
 		time.AfterFunc(time.Second, func() { assert.True(t, tryUpload(t.Context(), queue, 2, testCapacity, time.Millisecond)) })
 		require.True(t, tryUpload(t.Context(), queue, 1, testCapacity, 2*time.Minute))
 	})
@@ -373,7 +373,7 @@ func TestOnlyDataFramesKeepATransferOpen(t *testing.T) {
 }
 
 func TestRandomReservationsStayWithinTheCapacity(t *testing.T) {
-	checkRandomReservations(t, NewQueue(testCapacity), testCapacity)
+	checkRandomReservations(t, NewQueue(task.System{}, testCapacity), testCapacity)
 	checkRandomReservations(t, NewAccount(4*testCapacity).Calls, testCapacity+testCapacity/reserveDivisor)
 }
 

@@ -91,18 +91,15 @@ func (r *Reservation) Enqueue(connection any, byteCount int64, timeout time.Dura
 }
 
 func (r *Reservation) newWaiter(connection any, byteCount int64) *waiter {
-	return &waiter{reservation: r, connection: connection, byteCount: min(byteCount, r.queue.getMaxCharge()), arrivedAt: time.Now(), admitted: make(chan struct{})}
+	return &waiter{reservation: r, connection: connection, byteCount: min(byteCount, r.queue.getMaxCharge()), arrivedAt: r.queue.runtime.Now(), admitted: r.queue.runtime.NewSignal()}
 }
 
 func (w *waiter) awaitAdmission(ctx context.Context, timeout time.Duration) error {
-	ctx, cancel := context.WithDeadline(ctx, w.arrivedAt.Add(timeout-timeout/10))
+	q := w.reservation.queue
+	ctx, cancel := q.runtime.WithTimeout(ctx, timeout-timeout/10-q.runtime.Now().Sub(w.arrivedAt))
 	defer cancel()
-	select {
-	case <-w.admitted:
-	case <-ctx.Done():
-		if w.reservation.queue.cancelWaiter(w) {
-			return w.reservation.DescribeShortage(w.byteCount)
-		}
+	if w.admitted.Wait(ctx) != nil && q.cancelWaiter(w) {
+		return w.reservation.DescribeShortage(w.byteCount)
 	}
 	return nil
 }
@@ -121,6 +118,6 @@ func (r *Reservation) IsNeeded() bool {
 	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	s := q.shares[r.owner]
-	return r.byteCount > 0 && (q.isBlocked || len(s.waiters) > 0 || (r.isOversized && len(q.waitingShares) > 0) || time.Since(s.refusedAt) < stallTimeout || time.Since(q.exhaustedAt) < stallTimeout)
+	s, stalledAt := q.shares[r.owner], q.runtime.Now().Add(-stallTimeout)
+	return r.byteCount > 0 && (q.isBlocked || len(s.waiters) > 0 || (r.isOversized && len(q.waitingShares) > 0) || s.refusedAt.After(stalledAt) || q.exhaustedAt.After(stalledAt))
 }

@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/admission"
 	"github.com/driftproof/driftproof/internal/base/hlc"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/base/ratelimit"
@@ -64,7 +65,7 @@ type Catalog struct {
 	highWater     atomic.Uint64
 	runningClock  runningClock
 	snapshotRates ratelimit.Buckets[uint64]
-	listLimiter   listLimiter
+	lists         *admission.Queue
 	// snapshots is nil until a transaction has listed them.
 	snapshots atomic.Pointer[snapshotCache]
 	// clusterVersion is that of the root after the last successful commit.
@@ -83,7 +84,7 @@ func Acquire(ctx context.Context, config Config, term uint64, plan *wire.Bootstr
 }
 
 func attemptAcquire(ctx context.Context, config Config, term uint64, plan *wire.BootstrapPlan) (*Catalog, error) {
-	c := &Catalog{config: config}
+	c := &Catalog{config: config, lists: admission.NewQueue(config.Runtime, maxConcurrentListCount)}
 	t, err := c.beginTransaction(ctx)
 	if err != nil {
 		return nil, err

@@ -1,6 +1,9 @@
 package catalog
 
 import (
+	"time"
+
+	"github.com/driftproof/driftproof/internal/admission"
 	"github.com/driftproof/driftproof/internal/base/task"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -13,11 +16,31 @@ type callbackSignal struct {
 
 func (s callbackSignal) Set() { s.handleSet() }
 
-// EnqueueList adds a waiter for the lists without a token. The goroutine that admits it calls handleAdmission.
-func (c *Catalog) EnqueueList(handleAdmission func()) (release func()) {
-	waiter := &listWaiter{admission: callbackSignal{handleSet: handleAdmission}}
-	c.listLimiter.addWaiter(listOwner{}, waiter)
-	return func() { c.listLimiter.removeWaiter(listOwner{}, waiter) }
+// signalRuntime returns nextSignal from one call of NewSignal.
+type signalRuntime struct {
+	task.Runtime
+	nextSignal chan task.Signal
+}
+
+func (r signalRuntime) NewSignal() task.Signal {
+	select {
+	case signal := <-r.nextSignal:
+		return signal
+	default:
+		return r.Runtime.NewSignal()
+	}
+}
+
+// SerializeLists admits one list without a token at a time. enqueueList adds one, and if it waits, the goroutine that admits it calls handleAdmission.
+func (c *Catalog) SerializeLists() (enqueueList func(handleAdmission func()) (release func())) {
+	runtime := signalRuntime{c.config.Runtime, make(chan task.Signal, 1)}
+	c.lists = admission.NewQueue(runtime, 2)
+	return func(handleAdmission func()) func() {
+		runtime.nextSignal <- callbackSignal{handleSet: handleAdmission}
+		reservation := c.lists.NewReservation(admission.Owner{}, nil)
+		reservation.Enqueue(nil, 1, time.Hour)
+		return reservation.Release
+	}
 }
 
 // GetFirstCachedSnapshot returns the shared message, not a copy.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/admission"
 	"github.com/driftproof/driftproof/internal/base/hlc"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -176,6 +177,9 @@ func (c *Catalog) DeleteSnapshot(ctx context.Context, origin Origin, request *wi
 	return cmp.Or(resultVersion, committedAt), nil
 }
 
+// maxConcurrentListCount bounds the lists of snapshots in progress, each of which can hold a copy of all snapshots.
+const maxConcurrentListCount = 4
+
 // ListSnapshots returns the unexpired snapshots of tenant, or all if tenant is 0, in ID order, and the read timestamp.
 func (c *Catalog) ListSnapshots(ctx context.Context, origin Origin, tenant keyspace.TenantID) ([]*wire.Snapshot, hlc.Timestamp, error) {
 	if err := c.raiseHighWater(ctx, origin.After); err != nil {
@@ -185,11 +189,17 @@ func (c *Catalog) ListSnapshots(ctx context.Context, origin Origin, tenant keysp
 	if err != nil {
 		return nil, 0, err
 	}
-	release, err := c.listLimiter.admitList(ctx, c.config.Runtime, getListOwner(origin, tenant))
-	if err != nil {
-		return nil, 0, err
+	owner := admission.Owner{}
+	if origin.IsTenantToken {
+		owner.TenantID = uint64(tenant)
+	} else if origin.IsReadAllToken {
+		owner.TokenID = 1 // The origin does not name the token.
 	}
-	defer release()
+	reservation := c.lists.NewReservation(owner, nil)
+	if reservation.Acquire(ctx, nil, 1, time.Hour) != nil { // The earlier lists may be waiting for a majority, so this is no overload.
+		return nil, 0, wire.Errorf(wire.Code_CODE_UNAVAILABLE, "the request timed out behind other lists of snapshots")
+	}
+	defer reservation.Release()
 	var snapshots []*wire.Snapshot
 	for _, stored := range t.listSnapshots() {
 		if isInScope(stored, origin, uint64(tenant)) && !t.hasExpired(stored) {

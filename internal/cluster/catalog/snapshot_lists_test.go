@@ -75,14 +75,14 @@ func TestListFromAWarmCacheCopiesSnapshotsOnlyWhileAdmitted(t *testing.T) {
 		}
 		listSnapshots()
 		require.Len(f, <-results, 1)
-		cached := f.catalog.GetFirstCachedSnapshot()
+		cached, enqueueList := f.catalog.GetFirstCachedSnapshot(), f.catalog.SerializeLists()
 
-		releasePrevious := f.catalog.EnqueueList(func() {})
+		releasePrevious := enqueueList(func() {})
 		go listSnapshots()
 		time.Sleep(time.Second) // The read of the root ends.
 		synctest.Wait()
 		require.Empty(f, results, "the list has bypassed the limiter")
-		releaseNext := f.catalog.EnqueueList(func() { cached.Id++ })
+		releaseNext := enqueueList(func() { cached.Id++ })
 		defer releaseNext()
 		releasePrevious()
 		snapshots := <-results
