@@ -126,12 +126,7 @@ func (s *Scheduler[Call]) Finish(request *wire.Request, response *wire.Response,
 	s.addUsage(tenant, request.ShardId, finished, -1)
 	tenant.startedCount, tenant.startedBytes = tenant.startedCount-1, tenant.startedBytes-finished.bytes
 	if response.Code == wire.Code_CODE_OK {
-		resultBytes := int64(len(response.Value))
-		for _, item := range response.Items {
-			resultBytes += int64(len(item.Key) + len(item.Value))
-		}
-		tenant.resultBytes = max(tenant.resultBytes, resultBytes-largeBytes)
-		s.window.recordSuccess(&tenant.sample, request, finished.bytes, resultBytes, latency)
+		tenant.resultBytes = max(tenant.resultBytes, s.window.recordSuccess(&tenant.sample, request, finished.bytes, response, latency))
 	}
 	return s.startQueued(tenant, nil)
 }

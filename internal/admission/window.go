@@ -70,23 +70,30 @@ func (w *window) repayDebt(debtBytes int64) int64 {
 	return min(max(debtBytes-max(w.limitBytes, minRepaidBytes), 0), 2*keyspace.MaxValueBytes)
 }
 
-func (w *window) recordSuccess(sample *tenantSample, request *wire.Request, requestBytes, resultBytes int64, latency time.Duration) {
+// recordSuccess returns the debt from response. A page of small values has none, because its scan yields to other requests.
+func (w *window) recordSuccess(sample *tenantSample, request *wire.Request, requestBytes int64, response *wire.Response, latency time.Duration) (debtBytes int64) {
 	delay := slowReadDelay
 	if request.IsWrite() {
 		delay, w.fastestWrite = slowWriteDelay, min(cmp.Or(w.fastestWrite, latency), latency)
 	}
 	if !request.IsSheddable() {
-		return
+		return 0
 	}
 	sample.requestBytes += min(requestBytes, largeBytes)
-	sample.transferredBytes += requestBytes + resultBytes
-	sample.debtBytes += max(requestBytes+resultBytes-largeBytes, 0)
+	sample.transferredBytes += requestBytes + int64(len(response.Value))
+	debtBytes = max(int64(len(response.Value))-largeBytes, 0)
+	for _, item := range response.Items {
+		sample.transferredBytes += int64(len(item.Key) + len(item.Value))
+		debtBytes += max(int64(len(item.Value))-largeBytes, 0)
+	}
+	sample.debtBytes += debtBytes + max(requestBytes-largeBytes, 0)
 	if request.IsWrite() || request.Operation == wire.Operation_OPERATION_GET {
 		sample.timedCount++
 		if latency > jitterFactor*w.fastestWrite+delay {
 			sample.slowCount++
 		}
 	}
+	return debtBytes
 }
 
 func (w *window) adjust(samples iter.Seq[*tenantSample], syncLatency time.Duration) {
