@@ -322,6 +322,17 @@ func TestSlowOversizedUploadDelaysNoFastOne(t *testing.T) {
 	})
 }
 
+func TestOversizedUploadResumesOnlyAfterTheOneThatUsedItsMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue, startedAt := NewQueue(task.System{}, testCapacity), time.Now()
+		other, _ := queue.NewRequestReservation(Owner{TenantID: 2}, testCapacity)
+		time.AfterFunc(2*lendingDelay, func() { assert.True(t, other.TryResize(testCapacity/8)) })
+		time.AfterFunc(3*time.Second, other.Release)
+		require.True(t, tryUpload(t.Context(), queue, 1, testCapacity, time.Second))
+		require.GreaterOrEqual(t, time.Since(startedAt), 3*time.Second, "two oversized requests ran at once")
+	})
+}
+
 // With a timeout that never ends, only the rule for reclaiming prevents a deadlock.
 func TestPartialUploadsDoNotDeadlock(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

@@ -152,10 +152,14 @@ func TestLargestGRPCBatchesStayWithinMemory(t *testing.T) {
 			}
 			require.ErrorContains(t, sendBatch(t.Context(), maxAcceptedCount+1), "this node's --memory limits one to")
 			require.NoError(t, sendBatch(t.Context(), maxAcceptedCount))
+			var servedCount atomic.Int64
 			runCallers(makeContext(t, 5*time.Minute), 16, func(ctx context.Context, _ int) {
-				_ = sendBatch(ctx, writeCount)
+				if sendBatch(ctx, writeCount) == nil {
+					servedCount.Add(1)
+				}
 			}, func() bool { return f.readPeakMiB() > maxResidentMiB })
-			t.Logf("the peak is %d MiB", f.readPeakMiB())
+			t.Logf("the peak is %d MiB after %d batches", f.readPeakMiB(), servedCount.Load())
+			require.Equal(t, writeCount == maxAcceptedCount, servedCount.Load() > 0, "whether a batch was served")
 			require.LessOrEqual(t, f.readPeakMiB(), maxResidentMiB)
 		})
 	}

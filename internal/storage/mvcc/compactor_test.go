@@ -285,11 +285,7 @@ func writePendingSmallValues(t *testing.T) (load *overwriteLoad, space *limitedS
 			}
 		})
 		require.NoError(t, f.Flush())
-		cancelledCount := f.Metrics().Compact.CancelledCount
-		require.Eventually(t, func() bool {
-			compactions := f.Metrics().Compact
-			return compactions.NumInProgress == 0 || compactions.CancelledCount > cancelledCount
-		}, time.Minute, time.Millisecond)
+		require.Eventually(t, func() bool { return f.Metrics().Compact.NumInProgress == 0 }, time.Minute, time.Millisecond)
 	}
 	return load, space, capacityBytes, isExhausted
 }
@@ -306,12 +302,10 @@ func TestSweepFreesADiskThatSmallValuesHaveFilled(t *testing.T) {
 	f, space, capacityBytes, isExhausted := writePendingSmallValues(t)
 	space.isFull.Store(true)
 	f.sweepAll(testShard, keyspace.FullSpan(), hlc.Max)
-	cancelledCount := f.Metrics().Compact.CancelledCount
 	isFreed := func() bool { return f.Metrics().Table.Local.LiveSize < uint64(capacityBytes*3/4) }
-	for deadline := time.Now().Add(time.Minute); !isFreed() && f.Metrics().Compact.CancelledCount < cancelledCount+5; time.Sleep(10 * time.Millisecond) {
-		require.True(t, time.Now().Before(deadline), "no compaction has ended")
+	for deadline := time.Now().Add(time.Minute); !isFreed(); time.Sleep(10 * time.Millisecond) {
+		require.True(t, time.Now().Before(deadline), "the tables still have %d of %d bytes", f.Metrics().Table.Local.LiveSize, capacityBytes)
 		require.NoError(t, f.ReclaimSpace(t.Context()))
 	}
-	require.True(t, isFreed() && !isExhausted.Load(),
-		"the tables have %d of %d bytes, and isExhausted is %t", f.Metrics().Table.Local.LiveSize, capacityBytes, isExhausted.Load())
+	require.False(t, isExhausted.Load(), "the files exceeded the capacity of %d bytes", capacityBytes)
 }

@@ -175,6 +175,28 @@ func TestInterruptedSweepChangesNoReadAndLeaksNothing(t *testing.T) {
 	}
 }
 
+func TestInterruptedSweepKeepsTheRemainderOfARecord(t *testing.T) {
+	t.Parallel()
+	for maxBatchCount := range 4 {
+		f := newFixture(t, Options{})
+		f.write(func(batch *Batch) {
+			for timestamp := range hlc.Timestamp(4) {
+				putVersion(batch, "key", timestamp+1, testValue)
+			}
+		})
+		sweep, err := f.PlanSweep(testShard, keyspace.FullSpan(), 2, nil)
+		require.NoError(t, err)
+		batchCount := 0
+		_, err = sweep.Commit(func(commit func()) bool {
+			batchCount++
+			return batchCount <= maxBatchCount && runAlways(commit)
+		})
+		require.NoError(t, err)
+		f.sweepAll(testShard, keyspace.FullSpan(), hlc.Max)
+		require.Equal(t, 1, f.countKeys(makeTagRange(tagVersion)), "versions after a step of at most %d batches", maxBatchCount)
+	}
+}
+
 func TestSweepDoesNotStepOverItsEarlierDeletions(t *testing.T) {
 	t.Parallel()
 	for _, newestValue := range [][]byte{testValue, nil} {

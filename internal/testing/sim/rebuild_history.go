@@ -53,15 +53,13 @@ func (m *rebuildMonitor) excusePermittedLosses(records []*history.Record) []*his
 				return m.mayRefuseReads && r.Timestamp == span.floor
 			case r.Code == wire.Code_CODE_BELOW_WATERMARK:
 				return m.mayRefuseReads && r.Returned > span.replacedAt && getOldestTimestamp(r) < span.floor
-			case r.Kind == history.KindWatch:
-				return m.mayLoseWrites && span.completeUntil < r.Timestamp && r.Since < span.floor
 			default:
 				// A history ends at the floor.
 				if m.mayRefuseReads && r.Kind == history.KindHistory && r.IsServed() && r.Timestamp >= span.floor {
 					r.HasMore = r.HasMore || len(r.Items) > 0
 					return len(r.Items) == 0
 				}
-				return isAtRisk && r.Kind.IsRead()
+				return isAtRisk && (r.Kind.IsRead() || r.Kind == history.KindWatch)
 			}
 			return false
 		})

@@ -44,6 +44,8 @@ type linkFixture struct {
 	usageLimiter                                 *rate.Limiter
 	// downlinkGap follows each burstDuration of the downlink, as if other nodes' bytes were ahead in its buffer.
 	downlinkGap atomic.Int64
+	// lacksBulkWrites makes the client send single puts, as it does before cluster version 4.
+	lacksBulkWrites atomic.Bool
 }
 
 type limitedConnection struct {
@@ -101,11 +103,13 @@ func startLinkFixture(t *testing.T) *linkFixture {
 			case operation == wire.Operation_OPERATION_DIRECTORY:
 				response.Value = directory
 			case operation == wire.Operation_OPERATION_READ_TIMESTAMP:
-				response.AcceptsBulkWrites = true
+				response.AcceptsBulkWrites = !f.lacksBulkWrites.Load()
 			case f.isDroppingRequests.Load():
 				continue
 			case f.isUnavailable.Load():
 				response.Code = wire.Code_CODE_UNAVAILABLE
+			case operation == wire.Operation_OPERATION_PUT:
+				f.putCount.Add(1)
 			case operation == wire.Operation_OPERATION_BULK_WRITE:
 				response.ItemCount = uint64(len(request.Steps))
 				f.putCount.Add(int64(len(request.Steps)))
@@ -141,6 +145,19 @@ func startLinkFixture(t *testing.T) *linkFixture {
 	return f
 }
 
+// runWithBothWriteOperations runs test with bulk writes and with single puts.
+func runWithBothWriteOperations(t *testing.T, test func(*testing.T, *linkFixture)) {
+	for name, lacksBulkWrites := range map[string]bool{"bulk writes": false, "single puts": true} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f := startLinkFixture(t)
+				f.lacksBulkWrites.Store(lacksBulkWrites)
+				test(t, f)
+			})
+		})
+	}
+}
+
 func (f *linkFixture) writeValues(ctx context.Context, count int) error {
 	writer, value := f.StartWriter(ctx, f.tenant, WriteOptions{}), make([]byte, valueBytes)
 	for index := range count {
@@ -171,8 +188,7 @@ func (f *linkFixture) simulateRenewal(ctx context.Context) error {
 }
 
 func TestWritesCompleteOverASlowUplink(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f := startLinkFixture(t)
+	runWithBothWriteOperations(t, func(t *testing.T, f *linkFixture) {
 		f.uplinkBytesPerSecond.Store(100 << 10)
 		var writes errgroup.Group
 		writes.Go(func() error { return f.writeValues(t.Context(), 512) })
@@ -184,9 +200,8 @@ func TestWritesCompleteOverASlowUplink(t *testing.T) {
 }
 
 func TestWritesCompleteAfterTheUplinkSlows(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runWithBothWriteOperations(t, func(t *testing.T, f *linkFixture) {
 		const writeCount = 2048
-		f := startLinkFixture(t)
 		for _, bytesPerSecond := range []int64{100 << 20, 100 << 10} {
 			f.uplinkBytesPerSecond.Store(bytesPerSecond)
 			require.NoError(t, f.writeValues(t.Context(), writeCount))
@@ -269,8 +284,8 @@ func TestRenewalPassesFullPagesThatFollowEmptyOnes(t *testing.T) {
 }
 
 func TestFirstWriteOutlastsTheAttemptTimeout(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f, startedAt := startLinkFixture(t), time.Now()
+	runWithBothWriteOperations(t, func(t *testing.T, f *linkFixture) {
+		startedAt := time.Now()
 		f.Timeout = 170 * time.Second
 		f.uplinkBytesPerSecond.Store(16 << 10)
 		writer := f.StartWriter(t.Context(), f.tenant, WriteOptions{})
@@ -283,8 +298,8 @@ func TestFirstWriteOutlastsTheAttemptTimeout(t *testing.T) {
 }
 
 func TestTransfersFailIfTheNodeAnswersOnlyPings(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f, startedAt := startLinkFixture(t), time.Now()
+	runWithBothWriteOperations(t, func(t *testing.T, f *linkFixture) {
+		startedAt := time.Now()
 		f.isDroppingRequests.Store(true)
 		require.ErrorIs(t, f.writeValues(t.Context(), 16), client.ErrOutcomeUnknown)
 		require.Less(t, time.Since(startedAt), jobTimeout+time.Second)
@@ -292,8 +307,8 @@ func TestTransfersFailIfTheNodeAnswersOnlyPings(t *testing.T) {
 }
 
 func TestTransfersWithoutProgressFail(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f, startedAt := startLinkFixture(t), time.Now()
+	runWithBothWriteOperations(t, func(t *testing.T, f *linkFixture) {
+		startedAt := time.Now()
 		f.Timeout = time.Second
 		f.isUnavailable.Store(true)
 		require.ErrorIs(t, f.readConcurrentPages(t.Context()), client.ErrUnavailable)
