@@ -34,7 +34,7 @@ Each row is one run. Background work hardly appears, so the pacer does its job. 
 | Option | Result | Kept |
 | --- | --- | --- |
 | [A larger cache that prefers small entries](../decisions/newest-version-cache.md) | Many keys: gets fell from 18.8 to 11.5% of the CPU, and marking from 2.4 to 0.8% | Yes |
-| A level 0 threshold of 8, with half as many gets as before | Engine: -4, +12, -9, -4 and -1% of CPU. 1.68 bytes written a byte instead of 2.2, at the same peak space or up to 6% more. Many keys: compactions are 6% of a node | Yes |
+| A level 0 threshold of 8, with half as many gets as before | Engine: -4, +12, -9, -4 and -1% of CPU. 1.68 bytes written a byte instead of 2.2, at the same peak space or up to 6% more. Many keys: compactions are 6% of a node | No. It [kept a full disk from being freed](../bugs/deep-level-0-keeps-a-disk-full.md). The figures below still include it |
 | Blob files from 64 bytes on instead of 256 | Nothing alone. With that threshold: a further 7, 15, 4, 9 and 6% | No. It is 3% of a node, and costs every get of a value of 64 to 255 bytes a second read |
 | A four-way predecessor table of a tenth of the memory, instead of a thirty-second | Engine: -3, +8, -1, +11 and -6%, so nothing measurable. The sweep's own share fell by up to a fifth | At a sixteenth |
 | Blob values read past the block cache | Scans take 21 to 26% less CPU. Gets take 0 to 12% less, and the engine's total is within the noise | No |

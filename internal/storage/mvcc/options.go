@@ -102,7 +102,7 @@ func (e *Engine) makePebbleOptions() *pebble.Options {
 		CacheSize:                   e.options.MemoryBytes - e.options.getPredecessorBytes(),
 		MemTableSize:                uint64(memtableBytes),
 		MemTableStopWritesThreshold: 4,
-		L0CompactionThreshold:       8,
+		L0CompactionThreshold:       4,
 		LBaseMaxBytes:               4 * memtableBytes,
 		L0StopWritesThreshold:       100,
 		MaxOpenFiles:                e.options.MaxOpenFiles - e.options.getOpenValueFileCount(),

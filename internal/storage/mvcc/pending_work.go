@@ -34,7 +34,7 @@ const (
 // The urgency of background work rises from 0 to 1 between each pair of values. A node that keeps up stays below the first.
 const (
 	minUrgentMemtables, maxUrgentMemtables = 1.5, delayedMemtableCount
-	minUrgentSublevels, maxUrgentSublevels = 5, 8
+	minUrgentSublevels, maxUrgentSublevels = 3, 6
 	minUrgentWrites, maxUrgentWrites       = 48_000, 96_000
 	// Compactions and sweeps may fall pendingWorkSlack times as far behind while they would delay an urgent flush, or requests that do not queue anyway.
 	pendingWorkSlack = 4
