@@ -41,7 +41,7 @@ var (
 	ErrLimitExceeded = newSentinel(wire.Code_CODE_LIMIT_EXCEEDED, "count limit exceeded")
 	// ErrOverloaded means that the node shed the request. Back off before you repeat the call.
 	ErrOverloaded = newSentinel(wire.Code_CODE_OVERLOADED, "node is overloaded")
-	// ErrDiskFull means that the shard has no majority of replicas with room for puts.
+	// ErrDiskFull means that the shard has no majority of replicas with room for the write.
 	ErrDiskFull = newSentinel(wire.Code_CODE_DISK_FULL, "disk is full")
 	// ErrUnavailable means that no leader answered in time.
 	ErrUnavailable = newSentinel(wire.Code_CODE_UNAVAILABLE, "unavailable")

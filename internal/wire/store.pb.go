@@ -33,8 +33,10 @@ type Heartbeat struct {
 	EchoMonotonic int64  `protobuf:"varint,4,opt,name=echo_monotonic,json=echoMonotonic,proto3" json:"echo_monotonic,omitempty"`
 	EchoAge       int64  `protobuf:"varint,5,opt,name=echo_age,json=echoAge,proto3" json:"echo_age,omitempty"`
 	// A node of cluster version 3 sends and reads only this, instead of sync_latency.
-	DiskSlow       bool `protobuf:"varint,6,opt,name=disk_slow,json=diskSlow,proto3" json:"disk_slow,omitempty"`
-	DiskFull       bool `protobuf:"varint,7,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
+	DiskSlow bool `protobuf:"varint,6,opt,name=disk_slow,json=diskSlow,proto3" json:"disk_slow,omitempty"`
+	DiskFull bool `protobuf:"varint,7,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
+	// The sender has no space for deletes either.
+	DiskExhausted  bool `protobuf:"varint,60,opt,name=disk_exhausted,json=diskExhausted,proto3" json:"disk_exhausted,omitempty"`
 	ClockUnhealthy bool `protobuf:"varint,8,opt,name=clock_unhealthy,json=clockUnhealthy,proto3" json:"clock_unhealthy,omitempty"`
 	// Sent in answer to a heartbeat instead of on the timer.
 	IsReply bool `protobuf:"varint,9,opt,name=is_reply,json=isReply,proto3" json:"is_reply,omitempty"`
@@ -147,6 +149,13 @@ func (x *Heartbeat) GetDiskSlow() bool {
 func (x *Heartbeat) GetDiskFull() bool {
 	if x != nil {
 		return x.DiskFull
+	}
+	return false
+}
+
+func (x *Heartbeat) GetDiskExhausted() bool {
+	if x != nil {
+		return x.DiskExhausted
 	}
 	return false
 }
@@ -728,7 +737,7 @@ var File_internal_wire_store_proto protoreflect.FileDescriptor
 
 const file_internal_wire_store_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/wire/store.proto\x12\x16driftproof.internal.v1\x1a\x1binternal/wire/restart.proto\x1a\x19internal/wire/shard.proto\"\xe9\x06\n" +
+	"\x19internal/wire/store.proto\x12\x16driftproof.internal.v1\x1a\x1binternal/wire/restart.proto\x1a\x19internal/wire/shard.proto\"\x90\a\n" +
 	"\tHeartbeat\x12\x12\n" +
 	"\x04wall\x18\x01 \x01(\x03R\x04wall\x12\x1c\n" +
 	"\tmonotonic\x18\x02 \x01(\x03R\tmonotonic\x12 \n" +
@@ -737,7 +746,8 @@ const file_internal_wire_store_proto_rawDesc = "" +
 	"\x0eecho_monotonic\x18\x04 \x01(\x03R\rechoMonotonic\x12\x19\n" +
 	"\becho_age\x18\x05 \x01(\x03R\aechoAge\x12\x1b\n" +
 	"\tdisk_slow\x18\x06 \x01(\bR\bdiskSlow\x12\x1b\n" +
-	"\tdisk_full\x18\a \x01(\bR\bdiskFull\x12'\n" +
+	"\tdisk_full\x18\a \x01(\bR\bdiskFull\x12%\n" +
+	"\x0edisk_exhausted\x18< \x01(\bR\rdiskExhausted\x12'\n" +
 	"\x0fclock_unhealthy\x18\b \x01(\bR\x0eclockUnhealthy\x12\x19\n" +
 	"\bis_reply\x18\t \x01(\bR\aisReply\x12+\n" +
 	"\x11requested_ceiling\x18\n" +

@@ -32,6 +32,7 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.EchoAge = m.EchoAge
 	r.DiskSlow = m.DiskSlow
 	r.DiskFull = m.DiskFull
+	r.DiskExhausted = m.DiskExhausted
 	r.ClockUnhealthy = m.ClockUnhealthy
 	r.IsReply = m.IsReply
 	r.RequestedCeiling = m.RequestedCeiling
@@ -239,6 +240,18 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DiskExhausted {
+		i--
+		if m.DiskExhausted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.SyncLatency != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SyncLatency))
@@ -942,6 +955,9 @@ func (m *Heartbeat) SizeVT() (n int) {
 	if m.SyncLatency != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SyncLatency))
 	}
+	if m.DiskExhausted {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1622,6 +1638,26 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskExhausted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DiskExhausted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3129,6 +3165,26 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskExhausted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DiskExhausted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

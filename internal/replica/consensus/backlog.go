@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -60,6 +61,13 @@ func (m *Member) NeedsFullVoter() bool {
 	}
 	l.spaceLostAt = cmp.Or(l.spaceLostAt, m.now())
 	return m.now()-l.spaceLostAt >= spareVoterTimeout || !m.state.Shard.HasQuorum(func(member *wire.Replica) bool { return !m.IsDiskFull(member) })
+}
+
+// HasExhaustedPeer reports whether another voter is on a live node without space for deletes.
+func (p *peers) HasExhaustedPeer() bool {
+	return slices.ContainsFunc(p.state.Shard.Replicas, func(member *wire.Replica) bool {
+		return member.ID() != p.id && member.IsVoter() && p.IsDiskFull(member) && p.getPeer(member.Node()).DiskExhausted
+	})
 }
 
 // IsDiskFull reports whether member is on a live node that is in its reserve.

@@ -161,7 +161,7 @@ func (t *Table) ReceiveHeartbeat(node keyspace.NodeID, boot BootID, heartbeat *w
 		peer.Epoch = t.lastEpoch
 	}
 	peer.hasHeartbeat, peer.HeartbeatAt, peer.heartbeatSentAt = true, now.Monotonic, sentAt
-	peer.DiskFull, peer.ClockUnhealthy = heartbeat.DiskFull, heartbeat.ClockUnhealthy
+	peer.DiskFull, peer.DiskExhausted, peer.ClockUnhealthy = heartbeat.DiskFull, heartbeat.DiskExhausted, heartbeat.ClockUnhealthy
 	peer.SyncLatency = time.Duration(heartbeat.SyncLatency)
 	if heartbeat.DiskSlow {
 		peer.SyncLatency = max(peer.SyncLatency, MaxFastSyncLatency+1)

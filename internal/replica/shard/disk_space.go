@@ -23,13 +23,39 @@ func (r *Replica) checkSpace() wire.Code {
 	return wire.Code_CODE_OK
 }
 
-// delayPut takes a result of checkSpace. A put waits for the leader's recent writes in order, since among retries some would never get their turn.
-func (r *Replica) delayPut(call *Call, code wire.Code) {
+// checkDeletionSpace returns the code with which the leader refuses deletes, or CODE_OK (S12).
+func (r *Replica) checkDeletionSpace() wire.Code {
+	isExhausted := r.host.Space().IsExhausted()
+	switch {
+	case (isExhausted || r.Member.HasExhaustedPeer()) && r.Member.NeedsFullVoter():
+		return wire.Code_CODE_DISK_FULL
+	case isExhausted:
+		return wire.Code_CODE_UNAVAILABLE
+	}
+	return wire.Code_CODE_OK
+}
+
+// delayWrite takes the result of checkSpace, and reports whether it has delayed or refused call.
+// A write waits for the leader's recent writes in order, since among retries some would never get their turn.
+func (r *Replica) delayWrite(call *Call, code wire.Code) bool {
+	if code == wire.Code_CODE_OK || call.tenant() == keyspace.CatalogTenant {
+		return false
+	}
+	detail := "reads and deletes still work"
+	if deletionCode := r.checkDeletionSpace(); deletionCode != wire.Code_CODE_OK {
+		detail = "it has no space for deletes either, but reads and the deletion of a tenant still work"
+		if measurePuts(call.Request) == 0 {
+			code = deletionCode
+		}
+	} else if measurePuts(call.Request) == 0 {
+		return false
+	}
 	if code == wire.Code_CODE_UNAVAILABLE && !r.host.Conditions().IsDiskFull {
 		r.leader.heldWrites = append(r.leader.heldWrites, call)
 	} else {
-		call.Finish(wire.Refusef(code, "shard %d needs a replica whose disk is nearly full; reads and deletes still work", r.state.Shard.ShardId))
+		call.Finish(wire.Refusef(code, "shard %d needs a replica whose disk is nearly full; %s", r.state.Shard.ShardId, detail))
 	}
+	return true
 }
 
 // RemoveFullVoter starts the removal of a voter that has asked for it, if this replica leads and the others have a majority with space.

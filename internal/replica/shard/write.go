@@ -136,8 +136,7 @@ func (r *Replica) evaluateWrite(call *Call, p *proposal, timestamp hlc.Timestamp
 	case fence != nil:
 		p.addResult(call, describeFence(fence))
 		return nil
-	case spaceCode != wire.Code_CODE_OK && measurePuts(request) > 0 && call.tenant() != keyspace.CatalogTenant:
-		r.delayPut(call, spaceCode)
+	case r.delayWrite(call, spaceCode):
 		return nil
 	case request.Operation == wire.Operation_OPERATION_BULK_WRITE:
 		return r.evaluateBulkWrite(call, p, timestamp)

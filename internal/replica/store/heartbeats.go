@@ -112,6 +112,7 @@ func (h *heartbeats) makeHeartbeat(to keyspace.NodeID, kind heartbeatKind) *wire
 	heartbeat.IsCatchingUp, heartbeat.IsOverloaded = !s.hasCaughtUp.Load(), s.wasOverloaded(now.Monotonic)
 	syncLatency := s.syncer.getLatency(now)
 	heartbeat.SyncLatency, heartbeat.DiskSlow, heartbeat.DiskFull = int64(syncLatency), syncLatency > lease.MaxFastSyncLatency, s.config.Space.IsFull()
+	heartbeat.DiskExhausted = s.config.Space.IsExhausted()
 	status := s.health.getStatus()
 	heartbeat.Delay, heartbeat.IsDegraded = int64(status.Delay), status.IsDegraded()
 	if len(heartbeat.Runs) > 0 && s.config.ExitToken != nil {

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"maps"
 	"math"
-	"slices"
 	"sync"
 	"time"
 
@@ -64,24 +63,40 @@ func (g *spaceGuard) admitAppend(slot *slot, received envelope) (isAdmitted bool
 		return true, nil
 	}
 	isNeeded := len(message.Context) == neededContextBytes
-	if isNeeded || slot.id == keyspace.CatalogShard || !slices.ContainsFunc(message.Entries, containsPut) {
-		// The leader bounds the uncommitted entries, and refuses further puts.
-		if message.GetCommit() <= max(lastIndex, message.GetIndex()) {
-			return true, nil
-		}
-		// Only the whole backlog lets the shard commit again.
-		if (!isNeeded || binary.LittleEndian.Uint64(message.Context) <= space.GetFreeBytes(diskspace.Quorum)) && space.Allocate(diskspace.Quorum, byteCount) {
-			return true, nil
-		}
+	// A leader refuses puts and deletes only for the sake of a follower that it needs.
+	switch class := classifyEntries(message.Entries); {
+	case class != diskspace.Quorum && !isNeeded && slot.id != keyspace.CatalogShard:
+		isAdmitted = space.Allocate(class, byteCount)
+	// The leader bounds the uncommitted entries.
+	case message.GetCommit() <= max(lastIndex, message.GetIndex()):
+		space.RecordAllocation(byteCount)
+		isAdmitted = true
+	// Only the whole backlog lets the shard commit again.
+	case !isNeeded || binary.LittleEndian.Uint64(message.Context) <= space.GetFreeBytes(diskspace.Quorum):
+		isAdmitted = space.Allocate(diskspace.Quorum, byteCount)
+	}
+	if isAdmitted {
+		return true, nil
 	}
 	return false, g.recordRefusal(slot.replica.State().Shard, lastIndex, isNeeded)
 }
 
-// containsPut leaves it to the application of entry to report a malformed command.
-func containsPut(entry *raftpb.Entry) bool {
-	var command wire.Command
-	return entry.GetType() == raftpb.EntryNormal && command.UnmarshalVTUnsafe(entry.Data) == nil &&
-		slices.ContainsFunc(command.Mutations, func(mutation *wire.Mutation) bool { return mutation.Kind == wire.MutationKind_MUTATION_KIND_PUT })
+// classifyEntries counts a retry record as a delete. It leaves it to the application of entries to report a malformed command.
+func classifyEntries(entries []*raftpb.Entry) diskspace.Class {
+	class := diskspace.Quorum
+	for _, entry := range entries {
+		var command wire.Command
+		if entry.GetType() != raftpb.EntryNormal || command.UnmarshalVTUnsafe(entry.Data) != nil {
+			continue
+		}
+		for _, mutation := range command.Mutations {
+			if mutation.Kind == wire.MutationKind_MUTATION_KIND_PUT {
+				return diskspace.Replication
+			}
+			class = diskspace.Deletion
+		}
+	}
+	return class
 }
 
 // recordRefusal returns the message for the shard's leader, or nil if it has had one for this attempt or cannot read it.

@@ -34,7 +34,9 @@ const (
 	Optional Class = iota
 	// Replication keeps a voter current. Below its floor the node's followers are paused, and its leaders take no puts.
 	Replication
-	// Quorum is replication that the shard's majority needs, or that has no puts.
+	// Deletion is the deletes of clients. Each stores a tombstone, and frees nothing before the watermark has passed it.
+	Deletion
+	// Quorum is replication that the shard's majority needs, or that has neither puts nor deletes.
 	Quorum
 	// Cleanup copies live data in order to free garbage.
 	Cleanup
@@ -57,7 +59,7 @@ func (u Usage) GetFreeBytes(class Class) uint64 {
 		return math.MaxUint64
 	}
 	reserve := u.ReserveBytes()
-	floors := [...]uint64{Optional: reserve / 8 * 9, Replication: reserve / 4 * 3, Quorum: reserve / 8, Cleanup: min(reserve/16, maxCleanupFloorBytes)}
+	floors := [...]uint64{Optional: reserve / 8 * 9, Replication: reserve / 4 * 3, Deletion: reserve / 4, Quorum: reserve / 8, Cleanup: min(reserve/16, maxCleanupFloorBytes)}
 	return subtractBytes(u.AvailableBytes, floors[class])
 }
 
@@ -127,6 +129,9 @@ func (a *Allocator) GetUsage() Usage { return *a.usage.Load() }
 
 // IsFull reports whether the node is in its reserve, and so counts toward no majority that accepts puts.
 func (a *Allocator) IsFull() bool { return a.isFull.Load() }
+
+// IsExhausted reports whether the node has no space for deletes. The shards that need it then refuse those too.
+func (a *Allocator) IsExhausted() bool { return a.GetFreeBytes(Deletion) == 0 }
 
 // GetFreeBytes returns what class may take, according to the last sample and the recent allocations.
 func (a *Allocator) GetFreeBytes(class Class) uint64 {

@@ -135,7 +135,7 @@ func TestFullDiskRefusesOnlyBatchesWithAPut(t *testing.T) {
 	runScenario(t, slowMaintenanceConfig, func(c *Cluster) {
 		client, tenant, _ := createGroup(c)
 		for _, node := range c.Nodes {
-			node.SetDiskFull(true)
+			defer reportFreeSpace(node, 6<<20, 10<<20)()
 		}
 		c.WaitUntil("a batch is refused", func() bool { return client.WriteAtomic(tenant, 0, twoPuts...).Code == wire.Code_CODE_DISK_FULL })
 		require.True(c, client.WriteAtomic(tenant, 0, AtomicItem{Key: "g/a", Write: Write{IsDelete: true}}).IsServed())

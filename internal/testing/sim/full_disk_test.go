@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/internal/kvclient"
@@ -207,4 +208,45 @@ func TestPutsOfALeaderDoNotExhaustItsDisk(t *testing.T) {
 		require.False(c, isExhausted.Load(), "the node wrote more than its capacity of %d bytes", capacityBytes)
 		require.Equal(c, writerCount*putCount, servedCount)
 	})
+}
+
+// Each delete stores a tombstone, so deletes alone can exhaust a disk.
+func TestDeletesDoNotExhaustFullDisks(t *testing.T) {
+	for name, fullIndexes := range map[string][]int{"all": {0, 1, 2}, "followers": {1, 2}, "one follower": {2}} {
+		t.Run(name, func(t *testing.T) {
+			const freeBytes, keyBytes = 4 << 20, 4000
+			runScenario(t, retainingConfig, func(c *Cluster) {
+				client, tenant, _ := createTenantWithKey(c)
+				client.MustLead(tenant.ID, "key", c.Nodes[0])
+				var checks, restores []func()
+				for _, index := range fullIndexes {
+					node := c.Nodes[index]
+					capacityBytes := node.disk.measureUsedBytes() + freeBytes
+					getAvailableBytes := func() uint64 { return capacityBytes - min(capacityBytes, node.disk.measureUsedBytes()) }
+					node.disk.getUsage = func() vfs.DiskUsage { return vfs.DiskUsage{TotalBytes: 8 * freeBytes, AvailBytes: getAvailableBytes()} }
+					checks = append(checks, func() { require.NotZero(c, getAvailableBytes(), "node %d has exhausted its disk", node.id) })
+					restores = append(restores, func() { node.disk.getUsage = node.instance.getDiskUsage })
+				}
+				c.Sleep(5 * time.Second)
+				codeCounts := map[wire.Code]int{}
+				for range 2 * freeBytes / keyBytes {
+					key := make([]byte, keyBytes/2)
+					for index := range key {
+						key[index] = byte(c.random.Uint32())
+					}
+					codeCounts[client.Write(tenant, fmt.Sprintf("key%x", key), Write{IsDelete: true}).Code]++
+					c.Sleep(10 * time.Millisecond)
+					for _, check := range checks {
+						check()
+					}
+				}
+				require.Positive(c, codeCounts[wire.Code_CODE_OK])
+				require.Equal(c, len(fullIndexes) > 1, codeCounts[wire.Code_CODE_DISK_FULL] > 0, "the deletes got %v", codeCounts)
+				for _, restore := range restores {
+					restore()
+				}
+				waitForDeleteCommit(client, tenant)
+			})
+		})
+	}
 }
