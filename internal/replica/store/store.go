@@ -175,7 +175,7 @@ func Open(config Config) (*Store, error) {
 	s.replicaConfig = shard.Config{
 		Config:       consensus.Config{Node: config.Node, Counters: &s.counters.Counters, Logger: config.Logger},
 		MaxClockSkew: config.MaxClockSkew, GCInterval: config.GCInterval, VersionGate: config.VersionGate,
-		BootID: uint64(s.boot), PollMemory: admission.NewQueue(config.Runtime, cmp.Or(config.AdmissionBytes, defaultAdmissionBytes) / pollShareDivisor),
+		BootID: uint64(s.boot), PollMemory: admission.NewQueue(config.Runtime, cmp.Or(config.AdmissionBytes, defaultAdmissionBytes)/pollShareDivisor),
 	}
 	s.reads = newReadExecutor(s)
 	s.sender, s.receiver.store = snapshotSender{store: s, pool: task.NewPool(s.tasks, maxSnapshotSends)}, s
