@@ -24,7 +24,7 @@ type WatchQuery struct {
 	// MaxDelay is the longest that an event waits to share a response with others, from 1 ms to 10 s. 0 is 2 ms, or 50 ms for all tenants.
 	// ProgressInterval is how often the resolved timestamp of idle keys advances, from 50 ms to 10 s. 0 is 1 s.
 	MaxDelay, ProgressInterval time.Duration
-	// Hold, if not 0, keeps a snapshot behind the watch. The cursors of its last Hold/4 then stay valid for Hold after it ends or stalls.
+	// Hold, if not 0, keeps a snapshot behind the watch. The cursors of its last Hold then stay valid for Hold after it ends or stalls.
 	Hold time.Duration
 	// StartTimeout is how long the watch waits for all of its shards before its first event. 0 is 5 s.
 	StartTimeout time.Duration

@@ -126,11 +126,15 @@ func (t *Tenant) Watch(ctx context.Context, query WatchQuery, consumer Consumer)
 
 // resolveFrom returns the tenant that had the name at timestamp, or else the one that has it now.
 func (t *Tenant) resolveFrom(ctx context.Context, timestamp hlc.Timestamp) (TenantInfo, error) {
-	if t.info.ID != 0 {
+	if t.info.ID != 0 && timestamp >= t.info.CreatedAt {
 		return t.info, nil
 	}
-	info, _, err := t.resolveName(ctx, timestamp, 0)
-	if wire.CodeOf(err) == wire.Code_CODE_TENANT_NOT_FOUND {
+	info, _, err := t.resolveName(ctx, timestamp, 0) // The catalog refuses a timestamp from before a restore (S7).
+	switch {
+	case wire.CodeOf(err) != wire.Code_CODE_TENANT_NOT_FOUND:
+	case t.info.ID != 0:
+		return t.info, nil
+	default:
 		info, _, err = t.resolveName(ctx, 0, t.session.Timestamp())
 	}
 	return info, err
@@ -139,10 +143,15 @@ func (t *Tenant) resolveFrom(ctx context.Context, timestamp hlc.Timestamp) (Tena
 // Watch passes the changes of all tenants to consumer until ctx is done or an error occurs.
 func (s *Session) Watch(ctx context.Context, query WatchQuery, consumer Consumer) error {
 	return s.watch(ctx, "", &query, consumer, func(ctx context.Context, _ keyRange, _ *cursor) (hlc.Timestamp, error) {
-		if query.Since != 0 || query.Cursor != "" {
-			return query.Since, nil
+		switch {
+		case query.Cursor != "":
+			return 0, nil
+		case query.Since == 0:
+			return s.readStartTimestamp(ctx, keyspace.FullSpan())
 		}
-		return s.readStartTimestamp(ctx, keyspace.FullSpan())
+		// Only the catalog refuses a timestamp from before a restore, which has kept no deletes (S7).
+		_, err := s.callController(ctx, &wire.ControlRequest{Operation: &wire.ControlRequest_ListTenants{ListTenants: &wire.ListTenantsRequest{At: uint64(query.Since)}}})
+		return query.Since, err
 	})
 }
 

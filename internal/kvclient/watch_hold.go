@@ -2,6 +2,7 @@ package kvclient
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,7 +16,7 @@ import (
 const renewalsPerHold = 4
 
 // watchHold keeps an ordinary snapshot behind a watch, and leaves it to expire when the watch ends.
-// A consumer saves a cursor some time after its delivery, so the snapshot moves only to that of one renewal earlier.
+// A connection's buffers hide a consumer's stall, so the snapshot passes a cursor only a whole duration after its delivery.
 type watchHold struct {
 	session  *Session
 	tenant   keyspace.TenantID
@@ -24,8 +25,8 @@ type watchHold struct {
 
 	mutex      sync.Mutex
 	snapshotID uint64
-	// next is the timestamp for the renewal at renewAt.
-	next       hlc.Timestamp
+	// pending has the timestamps for the next renewals, of which the first is due at renewAt.
+	pending    []hlc.Timestamp
 	renewAt    time.Time
 	isRenewing bool
 	err        error
@@ -33,7 +34,7 @@ type watchHold struct {
 
 // start replaces the snapshot that the cursor names, if any, by one at timestamp.
 func (h *watchHold) start(ctx context.Context, timestamp hlc.Timestamp) (err error) {
-	h.next, h.renewAt = timestamp, h.session.db.runtime.Now().Add(h.duration/renewalsPerHold)
+	h.pending, h.renewAt = slices.Repeat([]hlc.Timestamp{timestamp}, renewalsPerHold), h.session.db.runtime.Now().Add(h.duration/renewalsPerHold)
 	h.snapshotID, err = h.replaceSnapshot(ctx, h.snapshotID, timestamp)
 	return err
 }
@@ -55,7 +56,7 @@ func (h *watchHold) advance(ctx context.Context, timestamp hlc.Timestamp, now ti
 	defer h.mutex.Unlock()
 	if !h.isRenewing && !now.Before(h.renewAt) {
 		h.isRenewing = true
-		previousID, held := h.snapshotID, h.next
+		previousID, held := h.snapshotID, h.pending[0]
 		h.tasks.Go(func() { h.renew(ctx, previousID, held, timestamp, now) })
 	}
 	return h.snapshotID, h.err
@@ -70,9 +71,9 @@ func (h *watchHold) renew(ctx context.Context, previousID uint64, held, next hlc
 	h.snapshotID, h.isRenewing = id, false
 	switch code := wire.CodeOf(err); {
 	case err == nil:
-		h.next, h.renewAt = next, startedAt.Add(h.duration/renewalsPerHold)
+		h.pending, h.renewAt = append(h.pending[1:], next), startedAt.Add(h.duration/renewalsPerHold)
 	case code == wire.Code_CODE_BELOW_WATERMARK: // The snapshot has expired during a stall, which the watch may have survived.
-		h.next = next
+		h.pending = append(h.pending[1:], next)
 	case !isTransient(code) && code != wire.Code_CODE_TENANT_NOT_FOUND:
 		h.err = err
 	}

@@ -99,7 +99,7 @@ func (w *watcher) startPoll(ctx context.Context, part *watchPart, delay pollDela
 	plan, runtime := part.planPoll(), w.session.db.runtime
 	if plan.isPage {
 		if w.pageCount == maxPageCount {
-			w.awaitingPage = append(w.awaitingPage, part)
+			w.awaitingPage = append(w.awaitingPage, readyPart{part, delay})
 			return
 		}
 		w.pageCount++

@@ -28,7 +28,7 @@ type watcher struct {
 	results resultQueue
 	// pollCount counts the polls in progress, of which pageCount are pages.
 	pollCount, pageCount int
-	awaitingPage         []*watchPart
+	awaitingPage         []readyPart
 
 	// isStarted is set once every segment is verified.
 	isStarted bool
@@ -161,7 +161,7 @@ func (w *watcher) startReadyPolls(ctx context.Context) {
 	for len(w.awaitingPage) > 0 && w.pageCount < maxPageCount {
 		part := w.awaitingPage[0]
 		if w.awaitingPage = w.awaitingPage[1:]; !part.isAbsorbed {
-			w.startPoll(ctx, part, pollDelay{})
+			w.startPoll(ctx, part.watchPart, part.delay)
 		}
 	}
 	for _, part := range w.ready {
@@ -192,8 +192,8 @@ func (w *watcher) receiveResults(waiting, retrying context.Context) (err error) 
 		case !isTransient(response.Code) || retrying.Err() != nil || w.session.db.router.IsClosed():
 			return response.Err()
 		default:
-			// A page's slot is not kept for a shard that does not answer.
-			part.needsPage = false
+			// A page's slot is not kept for a shard that does not answer. After a refusal, a small poll would only take the page's share of a rate limit.
+			part.needsPage = part.needsPage && response.Code == wire.Code_CODE_OVERLOADED
 			w.ready = append(w.ready, readyPart{part, pollDelay{duration: part.backoff.Get()/2 + task.RandomDuration(w.session.db.runtime, part.backoff.Get())}})
 			part.backoff.Double()
 		}

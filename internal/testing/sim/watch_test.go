@@ -298,6 +298,39 @@ func TestHoldKeepsACursorBeyondTheRetentionAndFollowsIt(t *testing.T) {
 	})
 }
 
+// Over HTTP and gRPC, the buffers of the connection take the events of a consumer that has stopped reading.
+func TestHoldKeepsTheCursorOfAConsumerThatStallsBehindABuffer(t *testing.T) {
+	const hold = 40 * time.Second
+	runScenario(t, Config{}, func(c *Cluster) {
+		client, tenant, _ := createTenantWithKey(c)
+		buffered, stop := newStartedWatch(c, tenant, kvclient.WatchQuery{Hold: hold})
+		c.Sleep(hold/4 - time.Second) // The last cursor before a renewal is the first that the hold passes.
+		resumed := c.NewClient().NewWatch(tenant, kvclient.WatchQuery{Cursor: buffered.Query.Cursor})
+		resumed.recorder.Resolved = buffered.GetResolved()
+		client.MustPut(tenant, "key")
+		last := client.MustPut(tenant, "key")
+		c.Sleep(hold - time.Second)
+		require.NoError(c, stop())
+		c.Sleep(hold / 2)
+		resumed.catchUp(last.Timestamp)
+		require.Equal(c, 2, resumed.countChanges())
+	})
+}
+
+func TestWatchCatchesUpUnderARateLimit(t *testing.T) {
+	runScenario(t, Config{Retention: time.Minute}, func(c *Cluster) {
+		client, tenant, _ := createTenantWithKey(c)
+		first, last := client.MustPut(tenant, "key"), client.MustPut(tenant, "key")
+		setTenantLimit(client, tenant, 1)
+		c.Sleep(5 * time.Second)
+		watch, stop := newStartedWatch(c, tenant, kvclient.WatchQuery{Since: first.Timestamp, StartTimeout: time.Minute})
+		c.Sleep(15 * time.Second)
+		require.NoError(c, stop())
+		require.GreaterOrEqual(c, watch.GetResolved(), last.Timestamp, "polls that cannot advance take the whole rate limit")
+		setTenantLimit(client, tenant, 0)
+	})
+}
+
 func TestWatchOfIdleShardsCausesNoRaftEntry(t *testing.T) {
 	runScenario(t, Config{ShardCount: 8}, func(c *Cluster) {
 		c.NewClient().MustCreateTenant("a")

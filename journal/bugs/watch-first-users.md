@@ -1,0 +1,28 @@
+# A watch stalled under a rate limit, lost its hold behind a buffer, and ignored a restore
+
+An independent model found these on real processes. Its own checker found no lost, repeated, reordered or late event under faults.
+
+## A rate limit stopped the catch-up
+
+A page that was refused as `overloaded` was repeated as a small poll. That took the bucket's next token, only reported that a page was needed, and the page was refused again.
+A refused page now stays a page. A page that waits for a slot also keeps its backoff, which it used to lose.
+
+| Limit a second, shards | Before: 9,000 events | After |
+| --- | --- | --- |
+| 1, 1 | None in 30 s | 2.4 s |
+| 2, 1 | 24 s | 0.7 s |
+| 20, 9 | 3.0 s | 0.3 s |
+| 5, 9 | 1,000 in 30 s | 16 s |
+| 20, 30 | 1,800 in 30 s | 21 s |
+
+## A hold passed the cursor of a stalled consumer
+
+The hold followed the cursors that the node had sent, a quarter of its duration late. A socket's buffers take hours of a quiet watch's events, so the node does not see that an HTTP or gRPC consumer has stopped.
+With `hold=40s`, one that stalled for 34 s and then restarted got `below_watermark`. One that closed its connection at once continued.
+
+The snapshot now trails by the whole duration, so every cursor is valid for that long after it was sent. A running watch therefore keeps 1 to 1.25 durations of history, and before kept 0.25 to 0.5.
+Acknowledgements would avoid that cost, but an HTTP response has no way back.
+
+## `since` from before a restore
+
+Only the catalog knows that a timestamp precedes a restore. A watch of all tenants, and that of a Go handle, did not ask it. They delivered the restored values, and silently omitted the deletes between `since` and the backup. Both now ask.
