@@ -21,6 +21,7 @@ import (
 	pb "github.com/driftproof/driftproof/api/driftproof/v1"
 	"github.com/driftproof/driftproof/internal/admission"
 	"github.com/driftproof/driftproof/internal/admission/admissiontest"
+	"github.com/driftproof/driftproof/internal/rpc/connlimit"
 	"github.com/driftproof/driftproof/internal/security/auth"
 )
 
@@ -66,6 +67,19 @@ func TestIdleWatchesOfAllConnectionsLeaveMemoryToCalls(t *testing.T) {
 		require.NoError(t, err)
 	}
 	admissiontest.FillShare(t, config.Account.Small, admission.Owner{})
+}
+
+func TestPagesOfStalledWatchesLeaveMemoryToTheirTenantsCalls(t *testing.T) {
+	const pageBytes = 1 << 20
+	account := admission.NewAccount(256 << 20)
+	newMemory := func(class admission.Class) *callMemory {
+		return newCallMemory(account, &connlimit.Connection{}, nil, "acme", class)
+	}
+	for err := error(nil); err == nil; {
+		polls := &pollMemory{call: newMemory(admission.OpenStreams), pages: map[*admission.Reservation]bool{}}
+		_, err = polls.reserve(pageBytes)
+	}
+	require.NoError(t, newMemory(admission.Requests).Reserve(pageBytes))
 }
 
 func TestReflectionRefusesALargeMessage(t *testing.T) {

@@ -106,7 +106,7 @@ func (m *pollMemory) reserve(byteCount int64) (release func(), err error) {
 		}
 		return small.Release, nil
 	}
-	page := new(m.call.account.Calls.NewReservation(m.call.owner, m.call.connection))
+	page := new(m.call.account.Calls.NewReservation(m.call.owner.WithClass(admission.OpenStreams), m.call.connection))
 	if !page.TryResize(byteCount) {
 		return nil, page.DescribeShortage(byteCount)
 	}

@@ -26,3 +26,10 @@ Acknowledgements would avoid that cost, but an HTTP response has no way back.
 ## `since` from before a restore
 
 Only the catalog knows that a timestamp precedes a restore. A watch of all tenants, and that of a Go handle, did not ask it. They delivered the restored values, and silently omitted the deletes between `since` and the backup. Both now ask.
+
+## Stalled consumers delayed their tenant's large puts
+
+The pages of a watch were charged to the same owner as its tenant's requests. With 40 consumers that read nothing during a catch-up, a put of 1 MB on their node waited 3.1 s, until the node disconnected some.
+Pages now have the class of open streams, and that put takes 20 ms. Other tenants were not delayed before or after.
+
+The tenant's watches still share one owner. Another catch-up of 32 MB, which alone takes 0.4 s, took 5 s beside 40 stalled consumers, and over 20 s beside 200. A page is reserved only after its poll, and a refused one is read again.
