@@ -38,6 +38,7 @@ and three earlier changes. It then broke the code that new or changed tests guar
 | The interval of rounds is tested with a latency of 0.5 ms instead of 1 | The maximum is now 0.5 ms, so the old case could not tell the rule from the maximum |
 | The checker's rules, and `watch.pml` | Each new exception applies only to watches. No existing model changed |
 | The safeguards `cursor-checksum` and `A3-measurement-after-delete` | Their mechanisms were replaced. `W3-lineage` and `A3-size-after-delete` have the same tests and messages |
+| `TestFullDiskRefusesOnlyBatchesWithAPut` leaves 6 MiB of a reserve of 10, instead of nothing | A delete without any free space is now [refused on purpose](../bugs/deletes-exhaust-full-disks.md). The test still fails if every full disk refuses deletes |
 | The test of the limiter of snapshot lists | Only its fixture changed |
 | The Raft log's model expects an error from `Close` after a failed sync of a spare | It is still an equality, and a log that has failed must report that |
 | The sole voter's test waits for the saved address | That establishes the precondition without which the test passed with no safeguard |
@@ -58,7 +59,7 @@ Each of these failed its test. The end-to-end tests ran with several unrelated m
 | Watches | No saved cursor; an overwritten partition; an empty cursor accepted; a stop that waits for a consumer; no error after a cancellation; no check of lineages; no check of a revocation; no check of the role for all tenants; a proxy that buffers |
 | Loads and range deletion | No splits; no check of the order of keys, in the index and in a section; no check of a changed file; a later write deleted; a deletion that ends at a shard's end |
 | Replicas | A fill after a write; a cached value without a copy; a fetch that resumes no append; a deferred shard out of order; deferred writes without a wake-up; no snapshot for a needed follower |
-| Others | No wait for a returning zone; no delay of bulk writes |
+| Others | No wait for a returning zone; no delay of bulk writes; no limit on the deletes of a full disk |
 
 One mutant survived: a slow oversized upload resumed while another oversized request ran. `TestOversizedUploadResumesOnlyAfterTheOneThatUsedItsMemory` now fails with it.
 The simulator's tests of watches were left to their safeguards. No mutant was run for `TestTenantTokenWatchesNoOtherTenantOfItsName`, `CallAll` or the local calls.
