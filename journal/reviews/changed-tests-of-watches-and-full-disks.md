@@ -56,7 +56,7 @@ Each of these failed its test. The end-to-end tests ran with several unrelated m
 | Uploads | No lending; no reclaiming; three wrong rules for it; a lender that keeps its turn as the oversized request; unbounded passing of the largest request; no debt for large values; a batch that never counts as started |
 | `ratelimit` | A refusal takes a token; no bucket is removed; all are removed |
 | Changes in `mvcc` | No filter; an interval that is off by one; unbounded pages; a resumption that is off by one; an older view that uses or adds a checksum; no reuse of checksums |
-| Watches | No saved cursor; an overwritten partition; an empty cursor accepted; a stop that waits for a consumer; no error after a cancellation; no check of lineages; no check of a revocation; no check of the role for all tenants; a proxy that buffers |
+| Watches | No saved cursor; an overwritten partition; an empty cursor accepted; a stop that waits for a consumer; no error after a cancellation; no check of lineages; no check of a revocation; no check of the role for all tenants; a proxy that buffers; the [four fixes for first users](../bugs/watch-first-users.md) reverted |
 | Loads and range deletion | No splits; no check of the order of keys, in the index and in a section; no check of a changed file; a later write deleted; a deletion that ends at a shard's end |
 | Replicas | A fill after a write; a cached value without a copy; a fetch that resumes no append; a deferred shard out of order; deferred writes without a wake-up; no snapshot for a needed follower |
 | Others | No wait for a returning zone; no delay of bulk writes; no limit on the deletes of a full disk |
