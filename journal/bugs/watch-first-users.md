@@ -1,4 +1,4 @@
-# A watch stalled under a rate limit, lost its hold behind a buffer, and ignored a restore
+# Watches stalled under a rate limit, lost a hold, ignored a restore and blocked writes
 
 An independent model found these on real processes. Its own checker found no lost, repeated, reordered or late event under faults.
 
@@ -33,3 +33,8 @@ The pages of a watch were charged to the same owner as its tenant's requests. Wi
 Pages now have the class of open streams, and that put takes 20 ms. Other tenants were not delayed before or after.
 
 The tenant's watches still share one owner. Another catch-up of 32 MB, which alone takes 0.4 s, took 5 s beside 40 stalled consumers, and over 20 s beside 200. A page is reserved only after its poll, and a refused one is read again.
+
+## Watches beyond the limit of a shard refused their tenant's writes
+
+A shard refuses the 1,025th waiting poll as `overloaded`, and the router repeated that refusal for every request of the tenant to that shard. With about 1,460 watches on one node, 145 of 200 puts through it failed, and with 1,000 none.
+The refusal of a poll that may wait now starts no backpressure, and with 1,500 watches no put fails.

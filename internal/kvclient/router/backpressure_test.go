@@ -26,6 +26,13 @@ func TestBackpressureCoversOneShardAndTenantForOnePeriod(t *testing.T) {
 	}
 }
 
+func TestRefusalOfAWaitingPollSuppressesNoWrite(t *testing.T) {
+	var b backpressure
+	now, poll := time.Unix(100, 0), &wire.Request{ShardId: 2, TenantId: 7, Operation: wire.Operation_OPERATION_POLL, Poll: &wire.Poll{WaitMs: 1000}}
+	b.recordResponse(poll, testRefusal, now, func() time.Time { return now })
+	require.Nil(t, b.check(&wire.Request{ShardId: 2, TenantId: 7, Operation: wire.Operation_OPERATION_PUT}, now))
+}
+
 func TestBackpressurePassesRequestsAsFastAsTheShardAnswers(t *testing.T) {
 	const latency = 20 * time.Millisecond
 	var b backpressure
