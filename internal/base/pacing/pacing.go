@@ -21,13 +21,11 @@ import (
 	"time"
 )
 
-// Background work runs for a tenth of the time that it has recently had to wait, and at most maxQuantum, for each core.
+// Background work runs for a tenth of the time that it last had to wait, and at most maxQuantum, for each core.
 const (
 	waitDivisor = 10
-	// waitSampleCount is the length of the moving average of the waits.
-	waitSampleCount = 8
-	minQuantum      = 125 * time.Microsecond
-	maxQuantum      = 500 * time.Microsecond
+	minQuantum  = 125 * time.Microsecond
+	maxQuantum  = 500 * time.Microsecond
 	// stealDelay is longer than the scheduler's search for a runnable goroutine.
 	stealDelay = 30 * time.Microsecond
 	// maxUrgencyFactor multiplies the quantum at an urgency of 1 (journal/measurements/overload.md).
@@ -86,15 +84,8 @@ func (p *Pacer) Pace(urgency float64) {
 	start := time.Since(p.origin)
 	p.yieldToRequests()
 	end := time.Since(p.origin)
-	p.observeWait(end - start)
+	p.quantum.Store(int64(time.Duration(p.coreCount) * min((end-start)/waitDivisor, maxQuantum)))
 	p.quantumStart.Store(int64(end))
-}
-
-// observeWait spreads the time that wait earns over the next quanta. One long wait on an otherwise
-// idle node would else let urgent work run for several times as long without a poll.
-func (p *Pacer) observeWait(wait time.Duration) {
-	earned := time.Duration(p.coreCount) * min(wait/waitDivisor, maxQuantum)
-	p.quantum.Add((int64(earned) - p.quantum.Load()) / waitSampleCount)
 }
 
 func (p *Pacer) isInQuantum(urgency float64) bool {

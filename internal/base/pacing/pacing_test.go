@@ -91,14 +91,3 @@ func TestFSRemovesFilesAndDirectories(t *testing.T) {
 	require.NoError(t, NewFS().Remove(directory))
 	require.NoDirExists(t, directory)
 }
-
-func TestOneLongWaitGivesUrgentWorkNoLongQuantum(t *testing.T) {
-	p := &Pacer{coreCount: 1}
-	getUrgentQuantum := func() time.Duration { return scaleQuantum(time.Duration(p.quantum.Load()), 1) }
-	p.observeWait(10 * time.Millisecond)
-	require.LessOrEqual(t, getUrgentQuantum(), 2*time.Millisecond)
-	for range 40 {
-		p.observeWait(10 * time.Millisecond)
-	}
-	require.InEpsilon(t, maxUrgencyFactor*maxQuantum, getUrgentQuantum(), 0.01, "on a saturated node")
-}
