@@ -27,4 +27,8 @@ The first node to report sees no other demand, which probably explains the remai
 leaves an idle node 2/N of it, and they recur with every burst. Refusing a tenant far below its limit is worse than one second of excess, which load control bounds, so the change was not kept.
 The leases were not built.
 
+**Early reports** were considered later, and not built. A node would report as soon as a tenant has used a quarter of its burst, and charge that to its new share.
+The first node to report still sees no other demand, so it takes a second round. The shares then come from demands that were measured at different moments, and their sum is only near the limit.
+The test's bound is exactly the rate and the burst, so it would pass by chance. Each start of a limited tenant's load would also cost the controller two reports from each node.
+
 **Tests.** `TestRateLimitHoldsWhenLoadStartsOnSeveralNodes` is expected to fail. A fix must also pass `TestRateLimitAdmitsBurstsBelowItOnOneNode`.

@@ -38,4 +38,5 @@ The build before these changes fails it with that retention too, at 300 MiB. Wit
 ## Limiters that stay
 
 The limit on a tenant's catalog requests was replaced by an admission queue and restored. That rule gives one tenant half, and the limit must be an eighth, so that 9,000 tenants fit beside it.
-The limit on lists of snapshots runs in the simulator, whose tasks cannot wait in that queue. The two maps of token buckets by key are now one type, `ratelimit.Buckets`.
+The limit on lists of snapshots runs in the simulator, whose tasks could not wait in that queue. It has since become one, with a capacity of four and the caller's runtime, which removed about 70 lines. One owner now has two lists in progress instead of one.
+The two maps of token buckets by key are now one type, `ratelimit.Buckets`.

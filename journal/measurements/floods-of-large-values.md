@@ -49,4 +49,4 @@ Yielding halves the flood's throughput and still misses the limits, and the wind
 - **Large gets.** About half of the node's CPU time is system calls, mostly those that move the values between the nodes and to the callers, and up to a fifth is copying.
 
 A window cannot fix the first two, because it always admits one request. To delay under 1% of the others' requests it would have to hold a tenant to about one large put in two seconds.
-The fix is to copy, log and send a large value in parts, outside the worker.
+The fix is to copy, log and send a large value in parts, outside the worker. A [debt](../decisions/debt-of-large-values.md) now removes most of the delay, at that cost.

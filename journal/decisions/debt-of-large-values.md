@@ -1,0 +1,40 @@
+# Large values count against the window over time
+
+## Problem
+
+Beside [a flood of 4 MiB values](../measurements/floods-of-large-values.md) the other tenants' p99 was 50 to 180 ms. The window of fair queueing always admits one request,
+and one such put occupies the workers, the logs and the peer connections of three nodes. A get counted as its request of 1 KiB.
+
+## The rule
+
+The bytes of a value beyond 256 KiB are a debt of its tenant, which repays one window, and at least 512 KiB, in each interval of 100 ms. While the window is limited, a tenant
+with more debt than one largest value waits. A tenant's started requests are expected to return its largest recent result, so that 200 gets do not start at once.
+The controller is unchanged. It halves the window in an interval with a large value and slow neighbours, and grows it by an eighth in the others, so on a small node it settles at about one largest value in 0.7 s.
+A tenant that is alone has no window, and no debt.
+
+| Attempt | Result |
+| --- | --- |
+| Repay one window in each normal latency | The window fell to 16 KiB, where a trace showed up to four innocent tenants at it too. Repaid once an interval, it stays at 330 to 760 KiB and limits only the flood |
+| A moving average of the results | The window's trace showed bursts of 25 gets. The likely cause is that an HTTP get that queues first asks for the length, which dilutes the average. It is now a maximum that falls with the debt |
+| Debt for every result above 256 KiB | Built, and removed by reading: pages of 1 MiB would hold a backup or an export to 7 MiB/s on a node beside any slow tenant. Only values count |
+
+## Measurements
+
+`flood --rate 10000 --warmup 4s --keys 50000 --retention 3s --memory 2GiB` for 5 or 6 s, with data in memory. The builds alternated. The host had a load average of 35 to 85, and the limits of 20 / 10 were
+barely met without any flood, so only large differences mean anything. A cell is the others' write and read p99 in ms, and the flood's calls a second including its start.
+
+| Cores of a node | Build | Alone | Large gets | Large puts |
+| --- | --- | --- | --- | --- |
+| One, reserved | Before | 13 / 12 | 166 / 166; 136 | 97 / 70; 34 |
+| | After | 11 / 10 | 14 / 12; 12 | 34 / 26; 2 |
+| Two, shared | Before | 18 / 15 | 125 / 114; 69 | 113 / 85; 27 |
+| | Before | 14 / 12 | 262 / 229; 104 | 85 / 56; 45 |
+| | After | 16 / 13 | 23 / 17; 2 | 38 / 28; 2 |
+| | After | 9 / 8 | 500 / 483; 7 | 21 / 16; 4 |
+
+The last two builds also had the [averaged quantum](../measurements/recovery-from-overload.md). The 500 ms were not explained; the flood of small requests just before had 150 ms in that run, against 17 to 42 in the others.
+
+**The cost** is most of the flood's throughput while other tenants are slow. Its excess gets `overloaded`.
+
+**Still missed.** One put of 4 MiB delays the others by itself, and the flood still gets more than one a second. Beside slow uploads the p99 was 97 / 81 and 110 / 53. The likely cause is that they end together,
+as a burst that is over before the window shrinks. Both need a large value to be copied, logged and sent in parts.
