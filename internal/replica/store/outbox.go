@@ -2,6 +2,7 @@ package store
 
 import (
 	"slices"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 )
@@ -9,7 +10,7 @@ import (
 // maxFrameBytes closes a frame; the message that crosses it still fits.
 const maxFrameBytes = 2 << 20
 
-// outbox collects one cycle's messages, to send one frame to each peer.
+// outbox collects the messages of one cycle or turn, to send one frame to each peer.
 type outbox struct {
 	indexes map[keyspace.NodeID]int
 	peers   []peerMessages
@@ -20,18 +21,24 @@ type outbox struct {
 type peerMessages struct {
 	envelopes []envelope
 	byteCount int
+	turn      turn
 }
 
-func (o *outbox) add(outgoing envelope) {
-	index, isKnown := o.indexes[outgoing.node]
+func (o *outbox) getPeer(node keyspace.NodeID) *peerMessages {
+	index, isKnown := o.indexes[node]
 	if !isKnown {
 		if o.indexes == nil {
 			o.indexes = map[keyspace.NodeID]int{}
 		}
 		index = len(o.peers)
-		o.indexes[outgoing.node], o.peers = index, append(o.peers, peerMessages{})
+		o.indexes[node], o.peers = index, append(o.peers, peerMessages{})
 	}
-	peer := &o.peers[index]
+	return &o.peers[index]
+}
+
+func (o *outbox) add(outgoing envelope) {
+	peer := o.getPeer(outgoing.node)
+	peer.turn.recordQueued(outgoing.message)
 	peer.envelopes, o.addedCount = append(peer.envelopes, outgoing), o.addedCount+1
 	peer.byteCount += estimateMessageBytes(outgoing.message)
 }
@@ -39,6 +46,10 @@ func (o *outbox) add(outgoing envelope) {
 func (o *outbox) hasMessages(to keyspace.NodeID) bool {
 	index, isKnown := o.indexes[to]
 	return isKnown && len(o.peers[index].envelopes) > 0
+}
+
+func (o *outbox) isEmpty() bool {
+	return !slices.ContainsFunc(o.peers, func(peer peerMessages) bool { return len(peer.envelopes) > 0 })
 }
 
 func (o *outbox) listRecipients() (nodes []keyspace.NodeID) {
@@ -50,12 +61,14 @@ func (o *outbox) listRecipients() (nodes []keyspace.NodeID) {
 	return nodes
 }
 
-func (o *outbox) flush(s *Store) {
+// flush sends the messages that mayWait does not keep for their turn.
+func (o *outbox) flush(s *Store, now time.Duration, mayWait func(keyspace.NodeID, *turn) bool) {
 	for index := range o.peers {
 		peer := &o.peers[index]
-		if len(peer.envelopes) == 0 {
+		if len(peer.envelopes) == 0 || (peer.byteCount < maxWaitingBytes && mayWait(peer.envelopes[0].node, &peer.turn)) {
 			continue
 		}
+		peer.turn.recordSent(now)
 		var frame []byte
 		for position, outgoing := range peer.envelopes {
 			if frame == nil {

@@ -43,6 +43,7 @@ type worker struct {
 
 	// The remaining fields belong to the cycle.
 	roundNumber uint64
+	isInRound   bool
 	// Unless isWriteRound is set, writes join deferredWrites, and messages defers the appends.
 	isWriteRound   bool
 	deferredWrites []*shard.Call
@@ -125,9 +126,11 @@ func (w *worker) activate(slot *slot) {
 }
 
 func (w *worker) runCycle() {
-	w.isWriteRound = true
+	w.isInRound, w.isWriteRound = false, true
 	if batcher := w.store.config.Batcher; batcher != nil && !w.messages.isExhausted() {
-		w.roundNumber, w.isWriteRound = batcher.WaitForRound(w.roundNumber)
+		previousNumber := w.roundNumber
+		w.roundNumber, w.isWriteRound = batcher.WaitForRound(previousNumber)
+		w.isInRound = w.roundNumber != previousNumber
 	}
 	isStopping := w.store.ctx.Err() != nil
 	w.mutex.Lock()
@@ -176,7 +179,7 @@ func (w *worker) runCycle() {
 	w.sendFrames()
 	w.publishDemand()
 	w.cache.Trim()
-	isIdle := len(w.ticking) == 0 && len(w.tickPacer.queue) == 0 && len(w.prober.pending) == 0
+	isIdle := len(w.ticking) == 0 && len(w.tickPacer.queue) == 0 && len(w.prober.pending) == 0 && w.outbox.isEmpty()
 	if w.isIdle.Store(isIdle); !isIdle {
 		w.store.ticker.start()
 	}
@@ -187,7 +190,19 @@ func (w *worker) runCycle() {
 
 func (w *worker) sendFrames() {
 	w.prober.sendProbes(&w.outbox, w.conditions.Now.Monotonic)
-	w.outbox.flush(w.store)
+	w.outbox.flush(w.store, w.conditions.Now.Monotonic, w.mayWaitForTurn)
+}
+
+func (w *worker) mayWaitForTurn(node keyspace.NodeID, t *turn) bool {
+	if w.isInRound {
+		return false
+	}
+	s, now := w.store, w.conditions.Now
+	conditions := turnConditions{now: now.Monotonic, roundTrip: w.conditions.Peers.GetPeer(node).GetRoundTrip(), syncLatency: -1, holdsAnswers: s.config.Node < node}
+	if len(w.waiting) > 0 {
+		conditions.syncLatency = max(time.Duration(s.syncer.lastLatency.Load()), s.syncer.getSyncAge(now))
+	}
+	return t.mayWait(conditions)
 }
 
 func (w *worker) dispatch(item input) {
@@ -196,6 +211,7 @@ func (w *worker) dispatch(item input) {
 	}
 	requestCount, writeCount := 0, 0
 	for _, envelope := range item.envelopes {
+		w.outbox.getPeer(envelope.node).turn.recordReceived(envelope.message)
 		if !w.deliverProbe(envelope) && w.messages.admit(envelope) {
 			writeCount += len(envelope.message.Raft.GetEntries())
 			w.deliver(envelope)
