@@ -5,11 +5,12 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/replica/consensus"
 )
 
 // Below the load for rounds, nearly every message would take a packet of its own, which costs more than the request on a virtual network.
-// So two nodes take turns: while a probe is unanswered, further probes and appends wait, and leave with the answer to the peer's next frame.
+// So two nodes take turns: after a probe, further probes and appends wait for the peer's next frame, and leave with the answers to that.
 // The wait ends with a message and needs no timer, and a lone client never waits. See journal/decisions/packets-between-nodes.md.
 
 const (
@@ -21,12 +22,10 @@ const (
 
 // turn decides whether a worker's messages to one peer wait for a later cycle.
 type turn struct {
-	// These describe the queued messages. queuedProbe is the number of the newest probe among them, or 0.
-	queuedProbe         uint64
-	hasAnswer, isUrgent bool
-	// awaitedProbe was sent at probedAt and is unanswered, or it is 0.
-	awaitedProbe uint64
-	probedAt     time.Duration
+	// These describe the queued messages.
+	hasProbe, hasAnswer, isUrgent bool
+	// probedAt is the time of the last frame with a probe, or 0 if the peer has sent a message since.
+	probedAt time.Duration
 	// owesAcknowledgement is set from the arrival of an append until the next acknowledgement is queued.
 	owesAcknowledgement bool
 }
@@ -36,14 +35,12 @@ type turnConditions struct {
 	now, roundTrip time.Duration
 	// syncLatency is that of the sync that the worker waits for, or negative if there is none.
 	syncLatency time.Duration
-	// holdsAnswers is set on one end of a link. If two probes cross, that end waits with its answer, so that one exchange remains.
-	holdsAnswers bool
 }
 
 func (t *turn) recordQueued(message consensus.Message) {
 	switch {
 	case message.Control.GetProbe() != nil:
-		t.queuedProbe = message.Control.Probe.Number
+		t.hasProbe = true
 	case message.Control.GetProbeAnswer() != nil:
 		t.hasAnswer = true
 	case message.Raft.GetType() == raftpb.MsgAppResp:
@@ -54,17 +51,15 @@ func (t *turn) recordQueued(message consensus.Message) {
 }
 
 func (t *turn) recordReceived(message consensus.Message) {
-	if message.Control.GetProbeAnswer().GetNumber() >= t.awaitedProbe {
-		t.awaitedProbe = 0
-	}
+	t.probedAt = 0
 	t.owesAcknowledgement = t.owesAcknowledgement || len(message.Raft.GetEntries()) > 0
 }
 
 func (t *turn) recordSent(now time.Duration) {
-	if t.queuedProbe != 0 {
-		t.awaitedProbe, t.probedAt = t.queuedProbe, now
+	if t.hasProbe {
+		t.probedAt = now
 	}
-	t.queuedProbe, t.hasAnswer, t.isUrgent = 0, false, false
+	t.hasProbe, t.hasAnswer, t.isUrgent = false, false, false
 }
 
 // mayWait is true only while a sync's end or the peer's answer is about to start another cycle. If that is late, the next tick ends the wait.
@@ -75,5 +70,18 @@ func (t *turn) mayWait(c turnConditions) bool {
 	case t.owesAcknowledgement && c.syncLatency >= 0 && c.syncLatency < c.roundTrip/2:
 		return true
 	}
-	return t.awaitedProbe != 0 && c.now-t.probedAt < 2*c.roundTrip && (c.holdsAnswers || !t.hasAnswer)
+	return !t.hasAnswer && t.probedAt != 0 && c.now-t.probedAt < 2*c.roundTrip
+}
+
+// mayWaitForTurn is false in rounds, which batch the messages already.
+func (w *worker) mayWaitForTurn(node keyspace.NodeID, t *turn) bool {
+	if w.isInRound {
+		return false
+	}
+	s, now := w.store, w.conditions.Now
+	conditions := turnConditions{now: now.Monotonic, roundTrip: w.conditions.Peers.GetPeer(node).GetRoundTrip(), syncLatency: -1}
+	if len(w.waiting) > 0 {
+		conditions.syncLatency = max(time.Duration(s.syncer.lastLatency.Load()), s.syncer.getSyncAge(now))
+	}
+	return t.mayWait(conditions)
 }

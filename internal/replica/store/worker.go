@@ -193,18 +193,6 @@ func (w *worker) sendFrames() {
 	w.outbox.flush(w.store, w.conditions.Now.Monotonic, w.mayWaitForTurn)
 }
 
-func (w *worker) mayWaitForTurn(node keyspace.NodeID, t *turn) bool {
-	if w.isInRound {
-		return false
-	}
-	s, now := w.store, w.conditions.Now
-	conditions := turnConditions{now: now.Monotonic, roundTrip: w.conditions.Peers.GetPeer(node).GetRoundTrip(), syncLatency: -1, holdsAnswers: s.config.Node < node}
-	if len(w.waiting) > 0 {
-		conditions.syncLatency = max(time.Duration(s.syncer.lastLatency.Load()), s.syncer.getSyncAge(now))
-	}
-	return t.mayWait(conditions)
-}
-
 func (w *worker) dispatch(item input) {
 	if item.action != nil {
 		item.action()
