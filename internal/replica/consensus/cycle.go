@@ -83,7 +83,7 @@ func (m *Member) handleReady() {
 			m.machine.ApplyEntries(message.Entries)
 			m.applied = append(m.applied, message.Responses...)
 		case raftpb.MsgApp:
-			if m.leader == nil || !m.leader.isCommitNotice(message) {
+			if (m.leader == nil || !m.leader.isCommitNotice(message)) && !m.fetcher.isPostponed(message) {
 				m.leader.delayCommitIndex(message)
 				m.sendRaft(message)
 			}

@@ -51,6 +51,11 @@ func (m *Member) readEntries(low, high, maxBytes uint64) ([]*raftpb.Entry, error
 	return nil, nil
 }
 
+// isPostponed reports whether an append is empty only because its entries are being fetched. If both were sent, each rejection would cause two more.
+func (f *fetcher) isPostponed(message *raftpb.Message) bool {
+	return len(message.Entries) == 0 && slices.Contains(f.pending, message.GetIndex()+1)
+}
+
 // releaseApplied evicts the applied entries, unless a fetch is about to need them.
 func (m *Member) releaseApplied() {
 	if len(m.fetcher.pending) == 0 || m.now() >= m.fetcher.releaseAt {
