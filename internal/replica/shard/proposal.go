@@ -18,10 +18,12 @@ const (
 	// limits. Writes that arrive meanwhile share the next entry, so batches grow with the load, and a long link does not lower a shard's rate.
 	minProposalWindow, maxProposalWindow = 4, 32
 	proposalInterval                     = time.Millisecond
-	// Either limit closes an entry; the write that crosses it still fits. Together with the number
+	// Each limit closes an entry; the write that crosses it still fits. Together with the number
 	// in flight, they bound how long one busy shard can hold up the others on its nodes.
 	maxProposalBytes  = 128 << 10
 	maxProposalWrites = 128
+	// maxProposalSteps does the same for the steps of batches, each of which may read the engine although it adds no bytes.
+	maxProposalSteps = 512
 	// fairShareWrites of each tenant go ahead of a queue that does not fit one entry.
 	fairShareWrites = 16
 )

@@ -17,14 +17,14 @@ func (r *Replica) proposeWrites() {
 		l.promoteLightTenants()
 		p := &proposal{}
 		spaceCode := r.checkSpace()
-		count := 0
+		count, stepCount := 0, 0
 		for _, call := range l.writes {
 			// A split has an entry of its own, which a rebuild can omit without losing a write (S8).
-			if p.byteCount >= maxProposalBytes || count >= maxProposalWrites || p.command.Fence != nil || p.changesDescriptor() ||
+			if p.byteCount >= maxProposalBytes || count >= maxProposalWrites || stepCount >= maxProposalSteps || p.command.Fence != nil || p.changesDescriptor() ||
 				(count > 0 && call.Request.Operation == wire.Operation_OPERATION_SPLIT) {
 				break
 			}
-			count++
+			count, stepCount = count+1, stepCount+len(call.Request.Steps)
 			if err := r.evaluate(call, p, spaceCode); err != nil {
 				call.Finish(wire.ErrorResponse(err))
 				r.host.Fail(err)
