@@ -61,16 +61,16 @@ func serveWatch(ctx context.Context, config *Config, memory *callMemory, request
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	var isSending atomic.Bool
-	go func() {
+	go func(done <-chan struct{}) {
 		select {
 		case <-config.Closing:
 			cancel(errStopping)
 			if time.Sleep(closingTimeout); isSending.Load() {
 				memory.connection.Abort()
 			}
-		case <-ctx.Done():
+		case <-done:
 		}
-	}()
+	}(ctx.Done())
 	polls := &pollMemory{call: memory, pages: map[*admission.Reservation]bool{}}
 	consumer := kvclient.Consumer{Reserve: polls.reserve, Deliver: func(events []kvclient.Event) error {
 		isSending.Store(true)

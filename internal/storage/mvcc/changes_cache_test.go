@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"fmt"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -63,8 +64,9 @@ func (m *modelMachine) checkChecksums(t *rapid.T, node *modelNode, state modelSh
 
 func TestScansOfChangesVisitOnlyChangedKeys(t *testing.T) {
 	const keyCount = 3 * maxScanSteps
-	visitedCount, span := 0, keyspace.TenantSpan(testTenant)
-	f := newFixture(t, Options{ManualFlush: true, Pace: func(float64) { visitedCount++ }})
+	var visitedCount atomic.Int64
+	span := keyspace.TenantSpan(testTenant)
+	f := newFixture(t, Options{ManualFlush: true, Pace: func(float64) { visitedCount.Add(1) }})
 	f.putKeys(keyCount, 1)
 	require.NoError(t, f.Flush())
 	_, previous, _ := f.scanWithChecksums(span, ScanOptions{At: 1, Limit: 500})
@@ -74,7 +76,7 @@ func TestScansOfChangesVisitOnlyChangedKeys(t *testing.T) {
 		f.put(fmt.Sprintf("0%d5000", at), at, []byte("new"))
 		require.NoError(t, f.Flush())
 		expected := ScanChecksums{Since: previous.At, At: f.sumScanChecksums(0, at, 0).At}
-		visitedCount = 0
+		visitedCount.Store(0)
 		items, sums, pageCount := f.scanWithChecksums(span, ScanOptions{Since: at - 1, At: at})
 		require.Equal(t, expected, sums)
 		require.Len(t, items, 2)
@@ -87,7 +89,7 @@ func TestScansOfChangesVisitOnlyChangedKeys(t *testing.T) {
 				require.ElementsMatch(t, formatItems(items), formatItems(unchecked))
 			}
 		})
-		require.Less(t, visitedCount, keyCount/100)
+		require.Less(t, int(visitedCount.Load()), keyCount/100)
 		previous = sums
 	}
 }

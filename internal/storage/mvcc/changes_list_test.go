@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -168,18 +169,18 @@ func (f *fixture) putKeys(keyCount int, timestamp hlc.Timestamp) {
 
 func TestChangesSkipUnchangedBlocks(t *testing.T) {
 	const keyCount = 3 * maxScanSteps
-	visitedCount := 0
-	f := newFixture(t, Options{ManualFlush: true, Pace: func(float64) { visitedCount++ }})
+	var visitedCount atomic.Int64
+	f := newFixture(t, Options{ManualFlush: true, Pace: func(float64) { visitedCount.Add(1) }})
 	f.putKeys(keyCount, 1)
 	f.put("030000", 2, nil)
 	require.NoError(t, f.Flush())
-	visitedCount = 0
+	visitedCount.Store(0)
 	f.read(func(reader *Reader) {
 		changes, pageCount := listAllChanges(t, reader, keyspace.FullSpan(), ChangeOptions{Since: 1, Until: hlc.Max})
 		require.Equal(t, []string{formatChange(testTenant, []byte("030000"), Version{Timestamp: 2, Deleted: true})}, formatChanges(changes))
 		require.Equal(t, 1, pageCount)
 	})
-	require.Less(t, visitedCount, keyCount/100)
+	require.Less(t, int(visitedCount.Load()), keyCount/100)
 }
 
 func TestPagesOfChangesAreBoundedInTableOfOldBuild(t *testing.T) {
@@ -197,15 +198,15 @@ func TestPagesOfChangesAreBoundedInTableOfOldBuild(t *testing.T) {
 
 func TestChangesResumeInsideOneKey(t *testing.T) {
 	const versionCount, pageVersions = 50_000, 100
-	visitedCount := 0
-	f := newFixture(t, Options{ManualFlush: true, Pace: func(float64) { visitedCount++ }})
+	var visitedCount atomic.Int64
+	f := newFixture(t, Options{ManualFlush: true, Pace: func(float64) { visitedCount.Add(1) }})
 	f.write(func(batch *Batch) {
 		for timestamp := range hlc.Timestamp(versionCount) {
 			putVersion(batch, "key", timestamp+1, []byte("a value"))
 		}
 	})
 	require.NoError(t, f.Flush())
-	visitedCount = 0
+	visitedCount.Store(0)
 	f.read(func(reader *Reader) {
 		changes, pageCount := listAllChanges(t, reader, keyspace.FullSpan(), ChangeOptions{Until: hlc.Max, MaxBytes: pageVersions * len("keya value")})
 		require.Len(t, changes, versionCount)
@@ -214,5 +215,5 @@ func TestChangesResumeInsideOneKey(t *testing.T) {
 		}
 		require.Equal(t, versionCount/pageVersions, pageCount)
 	})
-	require.Less(t, visitedCount, 2*versionCount)
+	require.Less(t, int(visitedCount.Load()), 2*versionCount)
 }
