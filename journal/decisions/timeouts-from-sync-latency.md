@@ -44,3 +44,5 @@ the candidate's term, the vote, Raft's empty entry, the floor and the put. That 
 - Asking for votes while the candidate's own term is still being synced would save one exchange. A vote could then reach the candidate's next run, whose log has lost its unsynced entries, and elect it in the same term.
 - Proposing the floor with Raft's empty entry would save another. It changes T4, and the proof by which a rebuild knows that a split has committed.
 - A shorter lease on idle links. The pause of an idle shard's leader still costs about 410 ms. 200 ms needs a heartbeat every 50 ms, or a lease that lapses between two.
+  The first doubles an idle node's wake-ups, and both cut the tolerated pause from 300 to about 70 ms. Ending the epoch early only once a client complains would keep that slack.
+  It needs leases on request, and a new connection of the client, which also waits 400 ms, to give up sooner. None of these is built.

@@ -48,13 +48,13 @@ All gets of a node stalled together for about 40 ms, on tmpfs too, and on severa
 Linux doubles a process's descriptor table on demand, and waits for an RCU grace period meanwhile. A node now grows the table at its start.
 Batches of gets above 15 ms fell from 58 to 117 in most runs to 1 to 12 in most, at a somewhat lower rate. Runs with a disk stall still have hundreds.
 
-## Open: the leader reads its log on the worker
+## The leader read its log on the worker
 
 Most runs on a disk have worker cycles of 100 to 800 ms, which decide the p99.9 and often the p99. In six runs of 25 s, 25 of 32 stacks of such workers were in `raftlog.Group.Entries`, below Raft's `Step`.
 A follower that lags, presumably the new replica of a move, makes Raft fetch up to 8 MiB. The leader has evicted those entries, each lies elsewhere in the log, and direct writes bypass the page cache.
 So the worker makes thousands of disk reads, and serves none of its shards. The runs on tmpfs have no cycle above 44 ms.
 
-Neither remedy is built. The leader could keep a shard's entries in memory during a snapshot, within a bound. Or another task could read the backlog before the worker passes the follower's response to Raft, which also covers a node's return.
+The leader now [reads them on another task](../decisions/fetching-log-entries.md), and the rounds have [changed again](../decisions/write-rounds.md).
 
 Those six runs had a read p99 of 13.8, 11.4 and 10.9 ms at 9,000 a core, and 53, 14.6 and 11.3 ms at 11,500.
 

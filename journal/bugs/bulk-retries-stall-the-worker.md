@@ -1,0 +1,8 @@
+# Repeated bulk writes stalled a worker
+
+**Symptom.** Under the race detector on a loaded machine, a restore of 100,000 small records stopped halfway, and workers reported stalls for 30 s.
+
+**Cause, by reading.** An entry closes at 128 calls or 128 KiB. A bulk write has 256 steps, and a repeated one reads the engine for each step and may add no bytes.
+With four entries in flight, one cycle could look up 131,000 keys. The calls then timed out and were repeated.
+
+**Fix.** An entry also closes at 512 steps. The stall was seen once, and has no test of its own.
