@@ -290,7 +290,7 @@ func (l *Log) writeFrame(padded *frame) error {
 			return err
 		}
 	}
-	return l.segments[len(l.segments)-1].writeFrame(padded)
+	return l.segments[len(l.segments)-1].writeFrame(padded, l.getMaxPrewritingFrameBytes())
 }
 
 // completeReleases evicts the entries that were released before they were synced.

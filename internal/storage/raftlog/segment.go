@@ -24,7 +24,7 @@ const (
 	// maxPrewritingFrameBytes is the largest frame that zeros follow. After a larger
 	// one they would serve too few syncs to repay writing the blocks twice.
 	maxPrewritingFrameBytes = prewriteBytes / 4
-	// maxLinkedPrewritingFrameBytes replaces it in a segment that the engine keeps. While the data grows, every
+	// maxLinkedPrewritingFrameBytes replaces it while the engine keeps the segments. While the data grows, every
 	// segment is new, and only up to this size are the zeros fewer bytes than the metadata that they save.
 	maxLinkedPrewritingFrameBytes = 2 * blockBytes
 )
@@ -69,15 +69,13 @@ func (s *segment) releaseReference() error {
 	return s.file.Close()
 }
 
-// writeFrame appends a padded frame that fits, with one write and one sync.
-func (s *segment) writeFrame(padded *frame) error {
+// writeFrame appends a padded frame that fits, with one write and one sync. Zeros may follow it
+// unless it or the segment's mean frame exceeds maxFrameBytes, because the next frames will be like those.
+func (s *segment) writeFrame(padded *frame, maxFrameBytes int64) error {
 	padded.seal(s.usedBytes)
 	frameEnd := s.usedBytes + int64(len(padded.data))
-	maxFrameBytes := maxPrewritingFrameBytes
-	if s.values.IsLinked() {
-		maxFrameBytes = maxLinkedPrewritingFrameBytes
-	}
-	if frameEnd > s.allocatedBytes && len(padded.data) <= maxFrameBytes {
+	meanFrameBytes := frameEnd / int64(padded.sequence-s.firstSequence+1)
+	if frameEnd > s.allocatedBytes && max(int64(len(padded.data)), meanFrameBytes) <= maxFrameBytes {
 		s.allocatedBytes = min(frameEnd+prewriteBytes, s.fileBytes)
 		padded.data = append(padded.data, make([]byte, s.allocatedBytes-frameEnd)...)
 	}

@@ -62,9 +62,21 @@ func (l *Log) closeValues(dropped *segment, isRecyclable bool) bool {
 	return dropped.values.Close(isRecyclable)
 }
 
+// isLinkingSegments reports whether the engine keeps one of the last two segments. The active one is linked only after its first frames.
+func (l *Log) isLinkingSegments() bool {
+	return slices.ContainsFunc(l.segments[max(len(l.segments)-2, 0):], func(s *segment) bool { return s.values.IsLinked() })
+}
+
+func (l *Log) getMaxPrewritingFrameBytes() int64 {
+	if l.isLinkingSegments() {
+		return maxLinkedPrewritingFrameBytes
+	}
+	return maxPrewritingFrameBytes
+}
+
 // getWriteCategory keeps the next segments in the page cache while the engine reads values from the latest ones.
 func (l *Log) getWriteCategory() vfs.DiskWriteCategory {
-	if slices.ContainsFunc(l.segments[max(len(l.segments)-2, 0):], func(s *segment) bool { return s.values.IsLinked() }) {
+	if l.isLinkingSegments() {
 		return "linked-segment"
 	}
 	return vfs.WriteCategoryUnspecified
