@@ -39,13 +39,17 @@ func (c *cleaning) computeShortage() float64 {
 // isThorough reports that few puts arrive, so the log needs no free file and the disk has time for copies.
 func (c *cleaning) isThorough() bool { return c.engine.reclaimer.isIdle() || c.IsDiskFull() }
 
+// computeSpaciousness rises from 0 at tightHeadroom to 1 at spaciousHeadroom.
+func (c *cleaning) computeSpaciousness() float64 {
+	if c.engine.options.SeparatesEagerly {
+		return 0
+	}
+	return computeUrgency(float64(c.GetDiskHeadroom())/float64(max(c.engine.valueFiles.Size(), 1)), tightHeadroom, spaciousHeadroom)
+}
+
 // computeToleratedRatio returns the share of garbage that starts a cycle on a busy node without a shortage.
 func (c *cleaning) computeToleratedRatio() float64 {
-	if c.engine.options.SeparatesEagerly {
-		return busyStartRatio
-	}
-	headroom := float64(c.GetDiskHeadroom()) / float64(max(c.engine.valueFiles.Size(), 1))
-	return busyStartRatio + (spaciousStartRatio-busyStartRatio)*computeUrgency(headroom, tightHeadroom, spaciousHeadroom)
+	return busyStartRatio + (spaciousStartRatio-busyStartRatio)*c.computeSpaciousness()
 }
 
 // computeStartRatio falls gradually as the disk fills, because each further byte of space costs more copies.
@@ -85,11 +89,12 @@ func (c *cleaning) shouldContinue(next fileUsage) bool {
 
 // chooseKeepBytes returns the size of the free files to keep for the log. The log takes about that much before the
 // next cycle, so keeping them does not raise the peak. They leave at least as much space for other files.
+// A spacious disk keeps those of the largest step, because sweeps free files in bursts, and a new file costs the log more than a recycled one.
 func (c *cleaning) chooseKeepBytes() int64 {
 	if c.isThorough() {
 		return 0
 	}
-	step := c.computeStepRatio()
+	step := max(c.computeStepRatio(), maxStepRatio*c.computeSpaciousness())
 	return int64(min(uint64(float64(c.engine.valueFiles.Size())*step/(1-c.computeToleratedRatio()+step)), c.GetDiskHeadroom()))
 }
 

@@ -102,6 +102,20 @@ func TestCleanerCopiesLessOnASpaciousDisk(t *testing.T) {
 	require.Positive(t, f.cleanWithHost(f.makeLimitedHost(initialBytes*5/4)))
 }
 
+func TestCleanerKeepsABurstOfFreeFilesOnASpaciousDisk(t *testing.T) {
+	const segmentCount = 100
+	measureKeptShare := func(headroomFactor float64) float64 {
+		f := newFixture(t, eagerOptions)
+		f.writeSegments(segmentCount, func(index int) bool { return index < segmentCount*valuesPerSegment*2/3 })
+		f.options.SeparatesEagerly = false
+		initialBytes := float64(f.valueFiles.Size())
+		require.Positive(t, f.cleanWithHost(makeCleanerHost(uint64(headroomFactor*initialBytes))))
+		return float64(f.valueFiles.CountEmptiedBytes()) / initialBytes
+	}
+	require.InDelta(t, 0.2, measureKeptShare(spaciousHeadroom), 0.02)
+	require.Less(t, measureKeptShare(tightHeadroom), 0.1)
+}
+
 func TestCleanerDoesNotFillTheDiskWhileAReaderPinsItsVictims(t *testing.T) {
 	f := newFixture(t, eagerOptions)
 	f.writeSegments(100, func(index int) bool { return index%2 == 0 })
