@@ -20,9 +20,6 @@ const (
 // directFile makes large aligned writes with O_DIRECT and O_DSYNC, so they are durable when WriteAt returns, exactly
 // as after fdatasync. Everything else uses the page cache, whose copy of a block the kernel drops at such a
 // write. See journal/decisions/raft-log.md.
-//
-// A file that stays in the page cache has only O_DSYNC. One blocking call then replaces an ordinary write, which
-// keeps the runtime's monitor thread polling, and a sync that first waits for a scheduler slot.
 type directFile struct {
 	vfs.File
 	direct *os.File
@@ -32,13 +29,9 @@ type directFile struct {
 	isSynced bool
 }
 
-// addDirectWrites owns file, which is open at path. Unless bypassesCache is set, they omit O_DIRECT.
-func addDirectWrites(file vfs.File, path string, bypassesCache bool) (vfs.File, error) {
-	flags := os.O_WRONLY | unix.O_DSYNC
-	if bypassesCache {
-		flags |= unix.O_DIRECT
-	}
-	direct, err := os.OpenFile(path, flags, 0)
+// addDirectWrites owns file, which is open at path.
+func addDirectWrites(file vfs.File, path string) (vfs.File, error) {
+	direct, err := os.OpenFile(path, os.O_WRONLY|unix.O_DIRECT|unix.O_DSYNC, 0)
 	switch {
 	case errors.Is(err, unix.EINVAL): // The file system has no O_DIRECT.
 		return file, nil

@@ -67,26 +67,6 @@ func TestOnlySynchronousWritesSkipTheSync(t *testing.T) {
 	require.Equal(t, expected, content)
 }
 
-func TestLargeWriteOfACachedFileIsSynchronous(t *testing.T) {
-	opened, err := NewFS().OpenReadWrite(filepath.Join(t.TempDir(), "segment"), "cached")
-	require.NoError(t, err)
-	defer func() { require.NoError(t, opened.Close()) }()
-	require.IsType(t, &directFile{}, opened)
-	file := opened.(*directFile)
-	flags, err := unix.FcntlInt(file.direct.Fd(), unix.F_GETFL, 0)
-	require.NoError(t, err)
-	require.Equal(t, unix.O_DSYNC, flags&(unix.O_DSYNC|unix.O_DIRECT))
-	require.NoError(t, file.SyncData())
-	buffered := &syncCountingFile{File: file.File}
-	file.File = buffered
-	for expectedSyncCount, byteCount := range []int{largeWriteBytes, maxCachedWriteBytes} {
-		_, err := file.WriteAt(make([]byte, byteCount), 0)
-		require.NoError(t, err)
-		require.NoError(t, file.SyncData())
-		require.Equal(t, expectedSyncCount, buffered.syncCount, "write of %d bytes", byteCount)
-	}
-}
-
 // A reader of the Raft log's synced prefix reads ahead into the blocks that are being overwritten.
 func TestReadsSeeMixedWritesDespiteConcurrentReadahead(t *testing.T) {
 	const fileBytes = 50 * (directAlignment + largeWriteBytes)

@@ -9,4 +9,4 @@ type yieldingFile struct{ vfs.File }
 
 func yieldToSyncs() {}
 
-func addDirectWrites(file vfs.File, _ string, _ bool) (vfs.File, error) { return file, nil }
+func addDirectWrites(file vfs.File, _ string) (vfs.File, error) { return file, nil }
