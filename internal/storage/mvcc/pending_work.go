@@ -20,13 +20,13 @@ const (
 )
 
 // Writes are also delayed from delayedSublevelCount sublevels in level 0 on. Otherwise a bulk load outruns compactions, the
-// filters of the waiting tables outgrow the block cache, and gets become 20 times slower (journal/measurements/storage-structure.md).
+// filters of the waiting tables outgrow the block cache, and gets become 20 times slower (journal/measurements/storage-structure.md
+// and large-values-profile.md).
 const (
-	delayedSublevelCount = 10
-	// A compaction's cost follows the number of entries. The delay of each doubles with every sublevelsPerDoubling.
+	delayedSublevelCount = 4
+	// A compaction's cost follows the number of entries. The delay of each doubles with every sublevel.
 	// It is bounded, because Raft snapshots deepen level 0 too, and slower writes do not help then.
 	minDelayPerEntry, maxDelayPerEntry = time.Microsecond, 16 * time.Microsecond
-	sublevelsPerDoubling               = 2
 	// A shorter sleep than minDepthDelay would last several times as long.
 	minDepthDelay = 100 * time.Microsecond
 )
@@ -122,7 +122,7 @@ func (p *pendingWork) getDepthDelay(entryCount int) time.Duration {
 	if excessCount < 0 || p.database.options.ManualFlush {
 		return 0
 	}
-	entryDelay := min(float64(minDelayPerEntry)*math.Exp2(float64(excessCount)/sublevelsPerDoubling), float64(maxDelayPerEntry))
+	entryDelay := min(float64(minDelayPerEntry)*math.Exp2(float64(excessCount)), float64(maxDelayPerEntry))
 	if delay := time.Duration(float64(entryCount) * entryDelay); delay >= minDepthDelay {
 		return min(delay, maxWriteDelay)
 	}
