@@ -79,7 +79,7 @@ The state after the load is stable: gets that miss the filters take 70 to 82% of
 The shipped delay is for each entry instead of each byte, since a value in a blob file costs compactions nothing. It is at most 16 µs, because Raft snapshots deepen level 0 too.
 
 **The collapse is gone, but the goal of 100,000 is missed.** The shipped delay skips pauses below 100 µs, so it is weaker than the prototype, whose single run may also have been lucky.
-An earlier or steeper delay is untested. Sweeps, compactions and searches for split keys still took 30 to 47% of a node during those gets.
+An [earlier and steeper delay](large-values-profile.md#the-delay-of-bulk-loads) has since replaced it. Sweeps, compactions and searches for split keys still took 30 to 47% of a node during those gets.
 
 ## Large values
 
