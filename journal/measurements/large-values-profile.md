@@ -44,7 +44,7 @@ The device's own counter, which includes other writers, gave 1.30, 1.51 and 1.52
 | Change | Its own result | Kept |
 | --- | --- | --- |
 | Zeros follow a frame only if the segment's mean frame is small too, and the successor of a linked segment counts as linked | The log writes 1.07 to 1.09 in three runs. One small frame among large ones had added 256 KiB | Yes |
-| A spacious disk keeps the free files of a step of 10% | Sweeps free files in bursts, and the cleaner deleted files that the log then created again. Now about as much is deleted as the cleaner packs. No gain in CPU beyond the noise. Peak space was 5.2 to 5.4 GiB against 4.8 to 5.3 | Yes |
+| A spacious disk keeps the free files of a step of 10% | Sweeps free files in bursts, and the cleaner deleted files that the log then created again. Now about as much is deleted as the cleaner packs. No gain in CPU beyond the noise. Peak space was 5.1 to 5.3 GiB against 4.8 to 5.3 | Yes |
 | The cleaner also takes that step | The best single run. But a cycle that only measures new files then copies at 46% of garbage, below its threshold | No |
 | One write with `O_DSYNC` for a cached segment, so that the runtime's monitor sleeps | The log and the monitor took 12.9, 18.5 and 14.9% with it, and 13.0, 14.9 and 15.9% without. Totals were 166, 148 and 151 µs against 158, 172 and 162 | No, but worth a quiet machine. The commits "Write a cached segment's large frames with one synchronous call" and "Remove the synchronous writes of cached segments" have the code |
 
@@ -54,7 +54,7 @@ Pebble's 0.17 is 0.07 to 0.09 of tables, 0.06 of new blob files and 0.04 of thei
 
 Two of nine runs with a warm-up of 55 s had a second with a p99 of 1.5 and 2 s, and one of those failed 934 requests. **Both were in the 42nd second, after about 1 GiB of log on each node**, and both builds had fewer zeros.
 A separate process synced the same disk and slept in a loop, and saw no delay above 0.2 s. So neither the disk nor a pause of the whole machine is the cause.
-The first cycle of the cleaner, or the flush after 512 MiB of pointers, would fit that time. **The cause is not traced**: no profiled run on reserved cores repeated it.
+The first cycle of the cleaner, or the flush after 512 MiB of pointers, would fit that time. **The cause is not traced**: six further runs with a profile of that second did not repeat it.
 
 ## The delay of bulk loads
 
