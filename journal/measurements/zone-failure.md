@@ -46,6 +46,8 @@ The p99 also rose to about 1.5 s for a few seconds at a time, before, during and
    That fits the refusals at the start of the catch-up. Applying the receiver's rule to the sender's requests, and to the fetches from the log, is the next thing to try.
 6. **Open: leaderships return before the compactions have finished.** The snapshots leave a read amplification of 12 to 17, and both later runs refused requests while it fell.
 
+[Later changes](../decisions/recovery-under-load.md) address findings 4 to 6 on a smaller rig. These runs have not been repeated with them.
+
 ## One node
 
 `bench node-failure --cores-per-node 1 --peak 150000 --load-processes 3` offers 105,000 a second, which is 70% of that figure and 55% of the peak above. In one run no request failed, and the repair took 31 s.

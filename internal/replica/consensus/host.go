@@ -61,6 +61,8 @@ type Conditions struct {
 	IsDraining bool
 	// IsDegraded asks leaders to transfer leadership to a member that is not, because the node is slower than its peers.
 	IsDegraded bool
+	// IsOverloaded is what the node's heartbeats tell its peers.
+	IsOverloaded bool
 	// LeaderTransferShare is the part of its shards, from 0 to 1, to which IsDegraded applies so far.
 	LeaderTransferShare float64
 	// WaitsForLeases keeps a member silent while leaders may count on promises of the node's previous run (B4).

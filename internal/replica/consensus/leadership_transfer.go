@@ -47,10 +47,11 @@ func (l *Leader) chooseSuccessor(isDegraded bool) *wire.Replica {
 	return best
 }
 
-// TransferLeadershipTo begins a leadership transfer if the leader serves, and target is an eligible voter that has caught up, on a node that is neither overloaded nor degraded.
+// TransferLeadershipTo begins a leadership transfer if the leader serves, and target is an eligible voter that has caught up, on a node that is not degraded.
+// That node may be overloaded only if this one is too: its requests may be waiting for this node, as its only follower.
 func (l *Leader) TransferLeadershipTo(target *wire.Replica) bool {
 	if peer := l.member.getPeer(target.Node()); l.Phase != PhaseServing || !l.isEligibleSuccessor(target, l.getProgress(target)) ||
-		!l.HasCaughtUp(target) || peer.IsOverloaded || peer.IsDegraded {
+		!l.HasCaughtUp(target) || (peer.IsOverloaded && !l.member.host.Conditions().IsOverloaded) || peer.IsDegraded {
 		return false
 	}
 	l.beginTransfer(target, "a transfer was requested")

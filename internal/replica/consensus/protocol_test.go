@@ -61,6 +61,7 @@ var nodeActions = map[string]func(*testNode){
 	"suspend-ticks":   func(n *testNode) { n.isTickSuspended = true },
 	"resume-ticks":    func(n *testNode) { n.isTickSuspended = false },
 	"unverify-clock":  func(n *testNode) { n.isClockUnverified = true },
+	"overload":        func(n *testNode) { n.conditions.IsOverloaded = true },
 
 	"propose": func(n *testNode) { n.propose(&wire.Command{}) },
 	"freeze": func(n *testNode) {

@@ -54,6 +54,7 @@ func (s *Store) sampleWriteLoad(now time.Duration) (requestRate, writeRate float
 func (s *Store) reactToLoad() {
 	now := s.config.Clock.Read().Monotonic
 	s.config.Engine.SetSaturated(s.sampleSaturation(now))
+	s.isOverloaded.Store(s.wasOverloaded(now))
 	if s.config.Batcher != nil {
 		s.config.Batcher.SetLoad(s.sampleWriteLoad(now))
 	}

@@ -106,6 +106,8 @@ type Store struct {
 	tasks      *task.Group
 	isFailed   atomic.Bool
 	isDraining atomic.Bool
+	// isOverloaded is wasOverloaded at the last reactToLoad.
+	isOverloaded atomic.Bool
 	// hasCaughtUp is set permanently by awaitCatchUp.
 	hasCaughtUp atomic.Bool
 
@@ -124,6 +126,7 @@ type Store struct {
 	sweeper       *sweeper
 	sender        snapshotSender
 	receiver      snapshotReceiver
+	chunkPacer    chunkPacer
 	backlogs      backlogScheduler
 	spaceGuard    spaceGuard
 	scheduler     *admission.Scheduler[*shard.Call]
