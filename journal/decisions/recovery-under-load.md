@@ -1,8 +1,9 @@
-# A returning node relieves its senders shard by shard
+# Relieving the senders during a catch-up gained nothing measurable
 
 **Problem.** In [`zone-failure`](../measurements/zone-failure.md) all refusals followed the zone's return. Three causes were suspected, and none had been traced.
 
-**The goal of 99.99% is still missed, and the gain in success is within the noise.** What the traces show is a change of behaviour: the returning node leads about 10 s after its start instead of after its whole catch-up, and every catch-up finished under load.
+**The goal of 99.99% is still missed. Only change 4 was kept.** With the others the returning node led after about 10 s, and all five catch-ups finished. But they refused no fewer requests, and mostly took longer.
+Commit `f1f18e38` has all five, and "Remove the relief during a catch-up" removed the other four. They deserve another trial on a quiet machine.
 
 **Method.** `bench zone-failure --nodes 3 --shards 20 --keys 240000 --tenants 80 --load-processes 2` on tmpfs, at 64,000 a second, which is 65% of one measured peak. Each node's metrics were read every second or two.
 The rig had six cores of a machine whose other cores were busy. The two remaining nodes are at 95 to 100% of their cores during the outage, so any stall causes refusals, also before the return. The table therefore counts those after it apart.
@@ -11,13 +12,14 @@ The rig had six cores of a machine whose other cores were busy. The two remainin
 | --- | --- | --- | --- | --- |
 | Before | 96.76% | 13,336 | Over 70 s | The returning node was 60% idle |
 | Before | 99.31% | 47,540 | 37 s | Seconds 11 to 22, on a sender |
+| Before | 98.25% | 5,512 | 38 s | Seconds 17 to 19 |
 | Changes 1 to 4, without the half in 2 | 97.47% | 1,464 | 59 s | Read amplification up to 19 |
 | With change 5 | 99.65% | 19,594 | 56 s | From second 53, on the returning node |
-| With the half in 2, as kept | 97.52% | 140,919 | 32 s | A stall began 3 s before the return, with the nodes' cores half idle. 8,561 were refused after it had passed |
+| With the half in 2 | 97.52% | 140,919 | 32 s | A stall began 3 s before the return, with the nodes' cores half idle. 8,561 were refused after it had passed |
 | The same | 99.04% | 26,904 | 49 s | Seconds 18 to 31, on a sender |
-| The same, with 3 and 5 from 6 sublevels instead of 10. Not kept | 98.04% | 23,922 | 60 s | Mostly seconds 35 to 43 |
+| The same, with 3 and 5 from 6 sublevels instead of 10 | 98.04% | 23,922 | 60 s | Mostly seconds 35 to 43 |
 
-No change was measured by itself.
+No change was measured by itself, the kept one included.
 
 ## Causes
 

@@ -7,12 +7,8 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-const (
-	// maxNodeTransfers bounds the leader transfers from and to one node in a pass, apart from those of a drain.
-	maxNodeTransfers = 16
-	// A node that is catching up leads at most catchUpLoadShare of a source's load, and keeps the rest for its copies and their compactions.
-	catchUpLoadShare = 0.5
-)
+// maxNodeTransfers bounds the leader transfers from and to one node in a pass, apart from those of a drain.
+const maxNodeTransfers = 16
 
 // findSuccessor returns the voter with the least load among those that can lead and are not leaving the shard, or nil.
 // A degraded one is the last choice.
@@ -72,24 +68,13 @@ func (p *planner) balanceLeaders() {
 
 // acceptsLeaderships excludes a node that is filling or catching up. The copies take its CPU and disk, and no request waits for a follower.
 func (n *nodeLoad) acceptsLeaderships() bool {
-	return n.acceptsCaughtUpShards() && !n.IsCatchingUp
-}
-
-func (n *nodeLoad) acceptsCaughtUpShards() bool {
-	return n.acceptsBalancing() && (!n.IsFilling || n.moveCount == 0)
+	return n.acceptsBalancing() && !n.IsCatchingUp && (!n.IsFilling || n.moveCount == 0)
 }
 
 // canTransfer refuses a busy target that is more utilized than source: its low rate means a slow machine, or costly requests.
-//
-// A target that is catching up relieves a busy source of each shard as it catches up. That source has ever more
-// entries to send to it, and would otherwise have no capacity left for the remaining copies.
-func (p *planner) canTransfer(shard *ShardView, source, target *nodeLoad) bool {
-	if !target.acceptsCaughtUpShards() || (target.DelaysWrites && !source.DelaysWrites) ||
-		target.Utilization > max(busyUtilization, source.Utilization) || max(source.transferCount, target.transferCount) >= maxNodeTransfers {
-		return false
-	}
-	return !target.IsCatchingUp || (source.Utilization >= busyUtilization && target.leaderRate+shard.Load.Rate <= catchUpLoadShare*source.leaderRate &&
-		slices.Contains(p.CaughtUpShards[target.ID], shard.Descriptor.ShardId))
+func canTransfer(source, target *nodeLoad) bool {
+	return target.acceptsLeaderships() && target.Utilization <= max(busyUtilization, source.Utilization) &&
+		max(source.transferCount, target.transferCount) < maxNodeTransfers
 }
 
 // computeMeanLeaderRate returns the load that transfers alone could give each node that may lead the shard.
@@ -126,7 +111,7 @@ func (p *planner) shedLeaderLoad(source *nodeLoad) bool {
 			for _, target := range shard.members {
 				difference := source.leaderRate - target.leaderRate
 				isOutside := source.leaderRate > meanRate+tolerance || target.leaderRate < meanRate-tolerance
-				if !isOutside || difference <= tolerance || !p.canTransfer(shard, source, target) {
+				if !isOutside || difference <= tolerance || !canTransfer(source, target) {
 					continue
 				}
 				if gain := computeGain(shard.Load.Rate, difference); gain > bestGain {
@@ -170,7 +155,7 @@ func (p *planner) balanceLeaderCount(shard *ShardView, candidates []*nodeLoad) {
 			target = node
 		}
 	}
-	if target != nil && source.leaderCount-target.leaderCount >= 2 && p.canTransfer(shard, source, target) {
+	if target != nil && source.leaderCount-target.leaderCount >= 2 && canTransfer(source, target) {
 		p.transferLeader(shard, target)
 	}
 }

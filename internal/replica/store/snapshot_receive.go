@@ -19,6 +19,8 @@ const (
 	maxSnapshotReceives = 16
 	// transferIdleTimeout is the shortest wait for a transfer's next part.
 	transferIdleTimeout = 10 * time.Second
+	// Each request delays the node's next chunk by chunkDelayPerRequest, up to maxChunkDelay. Both are divided among the workers.
+	chunkDelayPerRequest, maxChunkDelay = 250 * time.Microsecond, 40 * time.Millisecond
 	// maxCompactionWait is limited because a full disk may need the snapshot before it can compact.
 	maxCompactionWait = 5 * time.Second
 )
@@ -40,6 +42,19 @@ type snapshotReceiver struct {
 	expired   []expiredTransfer
 	// partTimeout follows the node's links, so it counts the parts that the node sends too.
 	partTimeout transferTimeout
+	// lastChunkAt is the start of the last scheduled chunk, and requestCount the node's count when it was scheduled.
+	lastChunkAt  time.Duration
+	requestCount uint64
+}
+
+// scheduleChunk returns how long a chunk must wait. An idle node takes chunks at full speed, and a busy one spaces them.
+func (r *snapshotReceiver) scheduleChunk(now time.Duration, requestCount uint64, workerCount int) time.Duration {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	newCount := max(requestCount, r.requestCount) - r.requestCount
+	delay := min(time.Duration(newCount)*chunkDelayPerRequest, maxChunkDelay) / time.Duration(workerCount)
+	r.lastChunkAt, r.requestCount = max(now, r.lastChunkAt+delay), r.requestCount+newCount
+	return r.lastChunkAt - now
 }
 
 func (r *snapshotReceiver) isReceiving() bool {
@@ -117,7 +132,9 @@ func (r *snapshotReceiver) receivePart(from keyspace.NodeID, boot lease.BootID, 
 		}
 		return r.installSnapshot(from, boot, t)
 	}
-	s.paceChunk()
+	if delay := r.scheduleChunk(s.config.Clock.Read().Monotonic, s.counters.requests.Load(), len(s.workers)); delay > 0 {
+		_ = s.config.Runtime.Sleep(s.ctx, delay) // A stopping store aborts the transfer.
+	}
 	if err := t.staged.Write(part.Chunk); err != nil {
 		return err
 	}
@@ -131,13 +148,9 @@ func (r *snapshotReceiver) receivePart(from keyspace.NodeID, boot lease.BootID, 
 }
 
 // waitForCompactions delays a transfer, because each installation deepens level 0, however small its shard is.
-// A node with requests in progress waits from the depth that delays them.
 func (r *snapshotReceiver) waitForCompactions() {
 	s := r.store
-	isBehind := func() bool {
-		return s.config.Engine.IsNearWriteStall() || (s.DelaysWrites() && s.scheduler.CountRequests() > 0)
-	}
-	for deadline := s.ReadMonotonic() + maxCompactionWait; isBehind() && s.ReadMonotonic() < deadline; {
+	for deadline := s.ReadMonotonic() + maxCompactionWait; s.config.Engine.IsNearWriteStall() && s.ReadMonotonic() < deadline; {
 		if s.config.Runtime.Sleep(s.ctx, snapshotRetryDelay) != nil {
 			return
 		}

@@ -39,25 +39,13 @@ func TestSnapshotWaitsWhileCompactionsAreBehind(t *testing.T) {
 			return time.Since(startedAt)
 		}
 		require.Zero(f, measureDelay())
-		require.False(f, f.store.DelaysWrites())
 
-		addSublevels := func(count int) {
-			for range count {
-				batch := engine.NewBatch()
-				batch.PutState(shards[0].State)
-				require.NoError(f, batch.Commit())
-				require.NoError(f, engine.Flush())
-			}
+		for range 70 {
+			batch := engine.NewBatch()
+			batch.PutState(shards[0].State)
+			require.NoError(f, batch.Commit())
+			require.NoError(f, engine.Flush())
 		}
-		addSublevels(20)
-		require.Zero(f, measureDelay(), "without requests, delayed writes cost nothing")
-		require.True(f, f.store.DelaysWrites())
-		request := &wire.Request{Operation: wire.Operation_OPERATION_GET}
-		f.store.scheduler.Admit(nil, request, f.Read().Monotonic, 0)
-		require.Equal(f, maxCompactionWait, measureDelay())
-		f.store.scheduler.Finish(request, &wire.Response{}, f.Read().Monotonic, 0)
-
-		addSublevels(50)
 		require.Equal(f, maxCompactionWait, measureDelay())
 
 		blocker.isReleased.Store(true)

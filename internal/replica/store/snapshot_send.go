@@ -15,8 +15,6 @@ import (
 
 const (
 	maxSnapshotSends = 4
-	// Only a shard's last chunk is smaller than minPacedChunkBytes. Pacing those would limit the number of small shards in a second.
-	minPacedChunkBytes = 512 << 10
 	// snapshotPartTimeout is the shortest timeout of a part. It covers the last part too, which waits for the receiver's flush.
 	snapshotPartTimeout = 30 * time.Second
 	// snapshotRetryDelay keeps a refusing receiver from being asked again at once.
@@ -79,9 +77,6 @@ func (d *snapshotSender) sendSnapshot(from *shard.Replica, to *wire.Replica, isN
 	for frame := []byte(nil); isCurrent(); {
 		if frame, err = d.sendPart(to.Node(), part, frame); err != nil || part.IsLast {
 			return err
-		}
-		if len(part.Chunk) >= minPacedChunkBytes {
-			s.paceChunk()
 		}
 		chunk, err := export.Next()
 		if !errors.Is(err, io.EOF) && !s.check(err) {

@@ -126,7 +126,6 @@ type Store struct {
 	sweeper       *sweeper
 	sender        snapshotSender
 	receiver      snapshotReceiver
-	chunkPacer    chunkPacer
 	backlogs      backlogScheduler
 	spaceGuard    spaceGuard
 	scheduler     *admission.Scheduler[*shard.Call]
