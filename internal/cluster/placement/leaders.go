@@ -7,8 +7,13 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// maxNodeTransfers bounds the leader transfers from and to one node in a pass, apart from those of a drain.
-const maxNodeTransfers = 16
+const (
+	// maxNodeTransfers bounds the leader transfers from and to one node in a pass, apart from those of a drain.
+	maxNodeTransfers = 16
+	// leaderCountPasses raises that bound for the balancing of leader counts, so that a restarted node regains most of its
+	// leaderships in about this many passes however many shards it has. See journal/bugs/slow-leader-count-balancing.md.
+	leaderCountPasses = 24
+)
 
 // findSuccessor returns the voter with the least load among those that can lead and are not leaving the shard, or nil.
 // A degraded one is the last choice.
@@ -72,9 +77,9 @@ func (n *nodeLoad) acceptsLeaderships() bool {
 }
 
 // canTransfer refuses a busy target that is more utilized than source: its low rate means a slow machine, or costly requests.
-func canTransfer(source, target *nodeLoad) bool {
+func canTransfer(source, target *nodeLoad, maxTransferCount int) bool {
 	return target.acceptsLeaderships() && target.Utilization <= max(busyUtilization, source.Utilization) &&
-		max(source.transferCount, target.transferCount) < maxNodeTransfers
+		max(source.transferCount, target.transferCount) < maxTransferCount
 }
 
 // computeMeanLeaderRate returns the load that transfers alone could give each node that may lead the shard.
@@ -111,7 +116,7 @@ func (p *planner) shedLeaderLoad(source *nodeLoad) bool {
 			for _, target := range shard.members {
 				difference := source.leaderRate - target.leaderRate
 				isOutside := source.leaderRate > meanRate+tolerance || target.leaderRate < meanRate-tolerance
-				if !isOutside || difference <= tolerance || !canTransfer(source, target) {
+				if !isOutside || difference <= tolerance || !canTransfer(source, target, maxNodeTransfers) {
 					continue
 				}
 				if gain := computeGain(shard.Load.Rate, difference); gain > bestGain {
@@ -155,7 +160,13 @@ func (p *planner) balanceLeaderCount(shard *ShardView, candidates []*nodeLoad) {
 			target = node
 		}
 	}
-	if target != nil && source.leaderCount-target.leaderCount >= 2 && canTransfer(source, target) {
+	if target == nil {
+		return
+	}
+	// The higher bound ends with the large difference, because slow nodes' reports lag, and large passes would then overshoot.
+	difference := source.leaderCount - target.leaderCount
+	maxTransferCount := max(maxNodeTransfers, min(source.leaderCount/leaderCountPasses, difference/8))
+	if difference >= 2 && canTransfer(source, target, maxTransferCount) {
 		p.transferLeader(shard, target)
 	}
 }

@@ -267,6 +267,19 @@ func TestLeadersReturnOnlyToAHealthyNode(t *testing.T) {
 	require.Equal(t, []int{33, 33, 33}, m.countLeaders())
 }
 
+func TestRestartedNodeRegainsThousandsOfLeadershipsInFewPasses(t *testing.T) {
+	const leaderCount = 1333
+	m := newModel(t, 3*leaderCount, 1, 1, 1)
+	m.setState(NodeSilent, 1)
+	m.Nodes[0].State = NodeLive
+	m.converge(t)
+	m.setState(NodeLive, 1)
+	for range 2 * leaderCountPasses {
+		require.Less(t, m.applyPass(t), leaderCount/10, "one pass transfers too many leaderships")
+	}
+	require.Equal(t, []int{leaderCount, leaderCount, leaderCount}, m.countLeaders())
+}
+
 func BenchmarkPlanActions(b *testing.B) {
 	for _, scenario := range []struct {
 		name      string
