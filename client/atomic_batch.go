@@ -35,7 +35,7 @@ func (info TenantInfo) GetGroupRule() (delimiter string, depth int) {
 // AtomicItem is one element of [Tenant.WriteAtomic]. It has its own copy of the key and the value.
 type AtomicItem struct{ item kvclient.AtomicItem }
 
-// PutItem stores value under key. Its options are [IfMatch] and [IfAbsent].
+// PutItem stores value under key. Its options are [IfMatch], [IfAbsent], [TTL] and [ExpiresAt].
 func PutItem(key, value []byte, options ...WriteOption) AtomicItem {
 	return AtomicItem{kvclient.AtomicItem{Write: applyWriteOptions(kvclient.Write{Key: bytes.Clone(key), Value: bytes.Clone(value)}, options)}}
 }
@@ -59,8 +59,8 @@ type ConditionError = kvclient.ConditionError
 // The only option is [IdempotencyKey], whose scope is the key group.
 func (t *Tenant) WriteAtomic(ctx context.Context, items []AtomicItem, options ...WriteOption) (Timestamp, error) {
 	merged := applyWriteOptions(kvclient.Write{}, options)
-	if merged.IfMatch.IsSet || merged.IfAbsent || merged.IgnoresGroupLimit {
-		return 0, wire.InvalidArgumentf("WriteAtomic takes only IdempotencyKey as an option; a condition belongs to an item")
+	if merged.IfMatch.IsSet || merged.IfAbsent || merged.IgnoresGroupLimit || merged.Expiry.IsSet() {
+		return 0, wire.InvalidArgumentf("WriteAtomic takes only IdempotencyKey as an option; a condition belongs to an item, as does an expiry")
 	}
 	timestamp, err := t.handle.WriteAtomic(ctx, convertSlice(items, func(item AtomicItem) kvclient.AtomicItem { return item.item }), merged.IdempotencyKey)
 	return timestamp, wrapError(ctx, err)

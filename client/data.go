@@ -15,6 +15,8 @@ type Result struct {
 	Version Timestamp
 	// Timestamp is the timestamp that the key was read at.
 	Timestamp Timestamp
+	// ExpiresAt is the expiry of Value, or 0 for none. See [TTL].
+	ExpiresAt Timestamp
 }
 
 // Put stores value under key and returns the write's timestamp once a majority of replicas have it on disk.

@@ -2,6 +2,7 @@ package client
 
 import (
 	"slices"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/kvclient"
 )
@@ -59,6 +60,7 @@ type WriteOption struct {
 	ifAbsent          bool
 	idempotencyKey    string
 	ignoresGroupLimit bool
+	expiry            kvclient.Expiry
 }
 
 // IfMatch applies the write only if the key has a value whose [Result.Version] is version.
@@ -69,9 +71,20 @@ func IfAbsent() WriteOption { return WriteOption{ifAbsent: true} }
 
 // IdempotencyKey makes a repeat of the write, from any client, return the first result. It is scoped to
 // the tenant ID and the key, and is remembered for at least the retention period. Reusing it for another
-// value or operation, or with a condition that would have given another result, fails with [ErrInvalidArgument].
+// value, operation or expiry, or with a condition that would have given another result, fails with [ErrInvalidArgument].
 // An empty key has no effect. The client's own retries are exactly-once without it.
 func IdempotencyKey(key string) WriteOption { return WriteOption{idempotencyKey: key} }
+
+// TTL makes the cluster delete the key once duration, from 1 ms to ten years, has passed after the put. The key is readable
+// until that delete, which is never early and normally within 2 s. A later put replaces the expiry, or clears it if it has none.
+func TTL(duration time.Duration) WriteOption {
+	return WriteOption{expiry: kvclient.Expiry{TTL: duration, HasTTL: true}}
+}
+
+// ExpiresAt is [TTL] with a point in time, which may have passed. It excludes TTL.
+func ExpiresAt(timestamp Timestamp) WriteOption {
+	return WriteOption{expiry: kvclient.Expiry{At: kvclient.Explicit(timestamp)}}
+}
 
 func applyWriteOptions(write kvclient.Write, options []WriteOption) kvclient.Write {
 	for _, option := range options {
@@ -80,6 +93,12 @@ func applyWriteOptions(write kvclient.Write, options []WriteOption) kvclient.Wri
 		}
 		if option.idempotencyKey != "" {
 			write.IdempotencyKey = option.idempotencyKey
+		}
+		if option.expiry.HasTTL {
+			write.Expiry.TTL, write.Expiry.HasTTL = option.expiry.TTL, true
+		}
+		if option.expiry.At.IsSet {
+			write.Expiry.At = option.expiry.At
 		}
 		write.IfAbsent = write.IfAbsent || option.ifAbsent
 		write.IgnoresGroupLimit = write.IgnoresGroupLimit || option.ignoresGroupLimit

@@ -46,6 +46,10 @@ type Item struct {
 	Timestamp Timestamp
 	// IsDeleted marks a tombstone, which only a history and a scan of changes show.
 	IsDeleted bool
+	// IsExpired marks a tombstone that the expiry of the previous version has written.
+	IsExpired bool
+	// ExpiresAt is the expiry of Value, or 0 for none.
+	ExpiresAt Timestamp
 }
 
 // Page may be short, or even empty, without being the last.

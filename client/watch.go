@@ -34,9 +34,9 @@ type WatchQuery struct {
 type EventType = kvclient.EventType
 
 const (
-	// EventPut has TenantID, Key, Value and Timestamp.
+	// EventPut has TenantID, Key, Value, Timestamp and ExpiresAt.
 	EventPut = kvclient.EventPut
-	// EventDelete has TenantID, Key and Timestamp.
+	// EventDelete has TenantID, Key, Timestamp and IsExpired.
 	EventDelete = kvclient.EventDelete
 	// EventResolved has Cursor, and a Timestamp that all later events are above. That is 0 until an initial scan is complete.
 	EventResolved = kvclient.EventResolved
@@ -55,6 +55,9 @@ type Event struct {
 	Timestamp  Timestamp
 	// Cursor is opaque and URL-safe.
 	Cursor string
+	// IsExpired and ExpiresAt are as in [Item].
+	IsExpired bool
+	ExpiresAt Timestamp
 }
 
 // Watch iterates over every version of the selected keys, in timestamp order for each key. The first event is an [EventResolved], and the

@@ -29,6 +29,8 @@ list_cases() {
 	echo pass release.pml MAX_LOSSES=4
 	echo pass multi_get.pml
 	echo pass watch.pml
+	echo pass expiry.pml
+	echo pass expiry.pml MAX_WRONG=3
 	if [[ $# == 1 ]]; then
 		echo pass lease.pml PROPERTY=CEILING MAX_TERM=3 REPLACED=0
 		echo pass lease.pml PROPERTY=CEILING MAX_TERM=3 REPLACED=2
@@ -56,6 +58,12 @@ list_cases() {
 	done
 	for mutant in ANSWER_OF_ANY_EPOCH ANSWER_OF_EARLIER_PROBE EPOCH_BEFORE_PROBE EPOCH_REUSED READ_AFTER_RELEASE; do
 		echo fail probe.pml MUTANT=$mutant
+	done
+	for mutant in LEADER_CLOCK_ALONE HIGH_WATER_AS_CLOCK TTL_FROM_TIMESTAMP COUNT_SILENT_PEER DELETE_WITHOUT_CONDITION ELECTION_WITHOUT_SCAN; do
+		echo fail expiry.pml MUTANT=$mutant
+	done
+	for mutant in MAJORITY_WITHOUT_LEADER UNVERIFIED_LEADER; do
+		echo fail expiry.pml MUTANT=$mutant MAX_WRONG=3
 	done
 	for mutant in ABORT_WHILE_LOCKED SEAL_WITHOUT_FLUSH FLUSH_WITHOUT_LOCK ABSORB_FROZEN_SHARD UNLOCK_ON_TIMEOUT FREEZE_WITHOUT_TIMEOUT; do
 		echo fail merge.pml MUTANT=$mutant

@@ -49,7 +49,7 @@ func newRestoreCommand() *cobra.Command {
 		Use:   "restore DIR",
 		Short: "Write a backup into a new cluster, or one of its tenants into a running one",
 		Long: "Verify a backup in DIR, then write it into a cluster that has never had a tenant.\n" +
-			"Tenant names and IDs, keys, values, rate limits and the retention are kept.\n" +
+			"Tenant names and IDs, keys, values, expiries, rate limits and the retention are kept.\n" +
 			"Values get new timestamps, above the backup's.\n\n" +
 			"With --tenant, write only that tenant, into any cluster in which its name is free.\n" +
 			"It gets a new ID, and appears after all its data is written.",
@@ -61,6 +61,7 @@ func newRestoreCommand() *cobra.Command {
 	targetName := command.Flags().String("as", "", "name of the restored tenant (default: that of --tenant)")
 	number := command.Flags().Int("number", 0,
 		"which backup of DIR to restore, counting from 1 (default: the newest, or the newest that has --tenant)")
+	clearsExpiry := command.Flags().Bool("clear-expiry", false, clearExpiryUsage)
 	isVerifyOnly := command.Flags().Bool("verify-only", false, "check the backup's files and stop; needs no cluster")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if !tenantFlags.isGiven() && *targetName == "" {
@@ -71,6 +72,7 @@ func newRestoreCommand() *cobra.Command {
 			if *isVerifyOnly {
 				return flags.verifyBackup(command, source)
 			}
+			source.ClearsExpiry = *clearsExpiry
 			return flags.restoreCluster(command, source)
 		}
 		switch {
@@ -86,6 +88,7 @@ func newRestoreCommand() *cobra.Command {
 		if *isVerifyOnly {
 			return flags.verifyBackup(command, source.Source)
 		}
+		source.ClearsExpiry = *clearsExpiry
 		return flags.restoreTenant(command, source, cmp.Or(*targetName, tenantFlags.name))
 	}
 	return command

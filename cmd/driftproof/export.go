@@ -121,6 +121,7 @@ func newImportCommand() *cobra.Command {
 	var options bulk.ImportOptions
 	command.Flags().BoolVar(&options.AllowsEmptyInput, "allow-empty", false, "accept an input without records, which a failed export also leaves")
 	command.Flags().BoolVar(&options.AllowsUnmarkedRecords, "allow-unmarked", false, "accept a filtered or rewritten export, whose completeness cannot be checked")
+	command.Flags().BoolVar(&options.ClearsExpiry, "clear-expiry", false, clearExpiryUsage)
 	command.Flags().BoolVar(&options.IgnoresGroupLimit, "ignore-group-limit", false, "load key groups above their size limit (needs the admin role)")
 	command.PreRunE = func(*cobra.Command, []string) error { return tenantFlags.requireName() }
 	command.RunE = func(command *cobra.Command, arguments []string) error {

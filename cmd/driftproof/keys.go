@@ -21,17 +21,24 @@ func newPutCommand() *cobra.Command {
 		Short: "Write a value and print its timestamp",
 		Long:  "Write a value and print its timestamp. Without VALUE and --file, or if either is -, the value is standard input.",
 		Example: "  driftproof put --tenant acme parcel/1 delivered\n" +
-			"  driftproof put --tenant acme label/1 --file label.png --if-absent",
+			"  driftproof put --tenant acme label/1 --file label.png --if-absent\n" +
+			"  driftproof put --tenant acme session/1 open --ttl 30m",
 	}
 	flags := addWriteFlags(command)
 	command.Flags().StringP("file", "f", "", "read the value from this file")
+	ttl := command.Flags().String("ttl", "", "delete the key after this duration, such as 72h")
+	expiresAt := command.Flags().String("expires-at", "", "delete the key at this timestamp (decimal or RFC 3339)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		expiry, err := parseExpiry(selectIfChanged(command, "ttl", ttl), selectIfChanged(command, "expires-at", expiresAt))
+		if err != nil {
+			return err
+		}
 		value, err := readValue(command, arguments[1:])
 		if err != nil {
 			return err
 		}
 		return runWrite(command, flags, arguments[0], func(ctx context.Context, tenant *client.Tenant, key []byte, options []client.WriteOption) (client.Timestamp, error) {
-			return tenant.Put(ctx, key, value, options...)
+			return tenant.Put(ctx, key, value, append(options, expiry)...)
 		})
 	}
 	return command
@@ -117,7 +124,7 @@ func newGetCommand() *cobra.Command {
 			if !command.Flags().Changed("output") {
 				return printRawValue(cluster.writer, result.Value)
 			}
-			item := kvclient.Item{Key: key, Value: result.Value, Timestamp: result.Version}
+			item := kvclient.Item{Key: key, Value: result.Value, Timestamp: result.Version, ExpiresAt: result.ExpiresAt}
 			return cluster.printResult(struct {
 				apijson.Item
 				ReadAt client.Timestamp `json:"read_at"`

@@ -19,7 +19,7 @@ import (
 const maxAtomicInputBytes = 32 << 20
 
 var (
-	stringItemFields  = []string{"key", "value", "encoding", "if_match"}
+	stringItemFields  = []string{"key", "value", "encoding", "if_match", "ttl", "expires_at"}
 	booleanItemFields = []string{"delete", "check", "if_absent"}
 )
 
@@ -57,10 +57,13 @@ func (f itemFields) decodeItem(flags *dataFlags) (client.AtomicItem, error) {
 	key, keyErr := f.decodeBytes("key", isBase64 || flags.hasBase64Key)
 	value, valueErr := f.decodeBytes("value", isBase64)
 	condition, conditionErr := f.decodeCondition()
+	expiry, expiryErr := parseExpiry(f.findString("ttl"), f.findString("expires_at"))
 	isPut, isDelete, isCheck := f["value"] != nil, f["delete"] == true, f["check"] == true
-	switch err := cmp.Or(keyErr, valueErr, conditionErr); {
+	switch err := cmp.Or(keyErr, valueErr, conditionErr, expiryErr); {
 	case isPut && !isDelete && !isCheck:
-		return client.PutItem(key, value, condition), err
+		return client.PutItem(key, value, condition, expiry), err
+	case !isPut && expiry != client.WriteOption{}:
+		return client.AtomicItem{}, errors.New("only an item with a value takes ttl or expires_at")
 	case isDelete && !isPut && !isCheck:
 		return client.DeleteItem(key, condition), err
 	case isCheck && !isPut && !isDelete:
@@ -88,6 +91,14 @@ func (f itemFields) validateFields() error {
 	}
 	if encoding := f["encoding"]; encoding != nil && encoding != "base64" {
 		return fmt.Errorf(`encoding is %.64q, expected "base64" or no such field`, encoding)
+	}
+	return nil
+}
+
+// findString returns nil for an absent field.
+func (f itemFields) findString(name string) *string {
+	if text, isPresent := f[name].(string); isPresent {
+		return &text
 	}
 	return nil
 }

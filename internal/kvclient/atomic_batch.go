@@ -33,13 +33,15 @@ func (e *ConditionError) Error() string { return e.cause.Error() }
 func (e *ConditionError) Unwrap() error { return e.cause }
 
 func (item *AtomicItem) encodeStep() (*wire.TransactionStep, error) {
-	step := &wire.TransactionStep{Operation: item.encodeOperation(), Key: item.Key, Value: item.Value}
+	step := &wire.TransactionStep{Operation: item.encodeOperation(), Key: item.Key, Value: item.Value, Expiry: item.Expiry.encode()}
 	step.Condition, step.ExpectedTimestamp = item.encodeCondition()
 	switch {
 	case item.IdempotencyKey != "" || item.IgnoresGroupLimit:
-		return nil, wire.InvalidArgumentf("an item takes only a condition as an option; the idempotency key belongs to the batch")
+		return nil, wire.InvalidArgumentf("an item takes only a condition and an expiry as options; the idempotency key belongs to the batch")
 	case item.IsCheck && (item.IsDelete || len(item.Value) > 0 || step.Condition == wire.Condition_CONDITION_NONE):
 		return nil, wire.InvalidArgumentf("a check needs a condition, and excludes a value and a delete")
+	case item.IsCheck && item.Expiry.IsSet():
+		return nil, wire.InvalidArgumentf("a check takes neither ttl nor expires_at")
 	case item.IsCheck:
 		step.Operation = wire.Operation_OPERATION_GET
 	}

@@ -37,7 +37,7 @@ func (t *Tenant) WriteBulk(ctx context.Context, writes []Write) BulkResult {
 	if len(writes) == 0 {
 		return w.result
 	}
-	switch isAccepted, err := t.acceptsBulkWrites(ctx, writes[0].Key); {
+	switch isAccepted, err := t.session.db.isExtendedActive(ctx, t.pinnedID, writes[0].Key); {
 	case err != nil:
 		w.recordFailure(indexes, err)
 	case isAccepted:
@@ -50,13 +50,12 @@ func (t *Tenant) WriteBulk(ctx context.Context, writes []Write) BulkResult {
 	return w.result
 }
 
-// acceptsBulkWrites reports whether cluster version 4 is active.
-func (t *Tenant) acceptsBulkWrites(ctx context.Context, key []byte) (bool, error) {
-	db := t.session.db
+// isExtendedActive reports whether cluster version 4 is active. Until it is, it asks the shard of key.
+func (db *DB) isExtendedActive(ctx context.Context, tenant keyspace.TenantID, key []byte) (bool, error) {
 	if db.acceptsBulkWrites.Load() {
 		return true, nil
 	}
-	response := db.router.Do(ctx, &wire.Request{Operation: wire.Operation_OPERATION_READ_TIMESTAMP, TenantId: uint64(t.pinnedID), Key: key})
+	response := db.router.Do(ctx, &wire.Request{Operation: wire.Operation_OPERATION_READ_TIMESTAMP, TenantId: uint64(tenant), Key: key})
 	if response.AcceptsBulkWrites {
 		db.acceptsBulkWrites.Store(true)
 	}
@@ -88,7 +87,7 @@ func (w *bulkWrite) sendPart(ctx context.Context, indexes []int) {
 	storage, steps := make([]wire.TransactionStep, len(indexes)), make([]*wire.TransactionStep, len(indexes))
 	for position, index := range indexes {
 		write, step := &w.writes[index], &storage[position]
-		step.Operation, step.Key, step.Value = write.encodeOperation(), write.Key, write.Value
+		step.Operation, step.Key, step.Value, step.Expiry = write.encodeOperation(), write.Key, write.Value, write.Expiry.encode()
 		step.Condition, step.ExpectedTimestamp = write.encodeCondition()
 		steps[position] = step
 	}

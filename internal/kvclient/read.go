@@ -29,6 +29,8 @@ type Result struct {
 	Version hlc.Timestamp
 	// Timestamp is the timestamp that the key was read at.
 	Timestamp hlc.Timestamp
+	// ExpiresAt is the expiry of Value, or 0 for none.
+	ExpiresAt hlc.Timestamp
 }
 
 // readView is the tenant and the timestamp that name resolution has chosen for a read.
@@ -191,6 +193,7 @@ func decodeResult(response *wire.Response) Result {
 		Found:     response.Code == wire.Code_CODE_OK,
 		Version:   hlc.Timestamp(response.VersionTimestamp),
 		Timestamp: hlc.Timestamp(response.Timestamp),
+		ExpiresAt: hlc.Timestamp(response.ExpiresAt),
 	}
 }
 

@@ -55,6 +55,10 @@ type Item struct {
 	Timestamp hlc.Timestamp
 	// IsDeleted marks a tombstone, which only a history and a scan of changes show.
 	IsDeleted bool
+	// IsExpired marks a tombstone that the expiry of the previous version has written.
+	IsExpired bool
+	// ExpiresAt is the expiry of Value, or 0 for none.
+	ExpiresAt hlc.Timestamp
 }
 
 // Page may be short, or even empty, without being the last.
@@ -79,6 +83,7 @@ func decodePage(response *wire.Response) Page {
 			Key: slices.Clip(item.Key), Value: slices.Clip(item.Value),
 			Timestamp: hlc.Timestamp(item.Timestamp), IsDeleted: item.Deleted,
 		}
+		page.Items[index].ExpiresAt, page.Items[index].IsExpired = decodeExpiry(item)
 	}
 	return page
 }

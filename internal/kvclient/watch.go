@@ -49,6 +49,8 @@ type Event struct {
 	Key, Value []byte
 	Timestamp  hlc.Timestamp
 	Cursor     string
+	IsExpired  bool
+	ExpiresAt  hlc.Timestamp
 }
 
 // Consumer takes the events of a watch.

@@ -147,7 +147,7 @@ func (w *watcher) sendPoll(ctx context.Context, request *wire.Request) (response
 func appendEvents(events []Event, items []*wire.Item) ([]Event, error) {
 	for _, item := range items {
 		event := Event{Type: EventPut, TenantID: keyspace.TenantID(item.TenantId), Key: item.Key, Value: item.Value, Timestamp: hlc.Timestamp(item.Timestamp)}
-		if item.Deleted {
+		if event.ExpiresAt, event.IsExpired = decodeExpiry(item); item.Deleted {
 			event.Type, event.Value = EventDelete, nil
 		}
 		if event.TenantID == keyspace.CatalogTenant {

@@ -1,6 +1,7 @@
 package kvclient
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 
@@ -24,6 +25,7 @@ type Write struct {
 	IdempotencyKey string
 	// IgnoresGroupLimit exempts a put from keyspace.MaxGroupBytes.
 	IgnoresGroupLimit bool
+	Expiry            Expiry
 }
 
 func (w *Write) validate() error {
@@ -32,8 +34,10 @@ func (w *Write) validate() error {
 		return wire.InvalidArgumentf("a write cannot require both a matching version and an absent key")
 	case w.IsDelete && len(w.Value) > 0:
 		return wire.InvalidArgumentf("a delete has a value of %d bytes, expected none", len(w.Value))
+	case w.IsDelete && w.Expiry.IsSet():
+		return wire.InvalidArgumentf("a delete takes neither ttl nor expires_at")
 	}
-	return wire.ValidateKeyValue(w.Key, w.Value)
+	return cmp.Or(w.Expiry.Validate(), wire.ValidateKeyValue(w.Key, w.Value))
 }
 
 func (w *Write) encodeOperation() wire.Operation {
@@ -56,7 +60,7 @@ func (w *Write) encodeCondition() (condition wire.Condition, expectedTimestamp u
 func (w *Write) fillRequest(request *wire.Request) {
 	request.Operation, request.Key, request.Value, request.IgnoresGroupLimit = w.encodeOperation(), w.Key, w.Value, w.IgnoresGroupLimit
 	request.Condition, request.ExpectedTimestamp = w.encodeCondition()
-	request.RequestId = w.deriveRequestID()
+	request.RequestId, request.Expiry = w.deriveRequestID(), w.Expiry.encode()
 }
 
 // deriveRequestID returns nil without an idempotency key.
@@ -102,7 +106,7 @@ func (t *Tenant) sendWrite(ctx context.Context, fillRequest func(*wire.Request))
 			return nil // The catalog decides, because the safe point may have passed the predecessor's deletion.
 		}
 		request.ChecksFenceFirst = checksFenceFirst
-		return db.sendRequest(ctx, request)
+		return db.sendWriteRequest(ctx, request)
 	})
 	if response != nil && (!isFenced(response) || t.pinnedID != 0) {
 		return response
@@ -129,7 +133,7 @@ func (t *Tenant) sendWrite(ctx context.Context, fillRequest func(*wire.Request))
 		if err := info.CheckIdempotencyKeyByName(tenantIDParameter); err != nil && t.pinnedID == 0 && request.RequestId != nil {
 			return wire.ErrorResponse(err)
 		}
-		if response := db.sendRequest(ctx, request); !isFenced(response) || t.pinnedID != 0 {
+		if response := db.sendWriteRequest(ctx, request); !isFenced(response) || t.pinnedID != 0 {
 			return response
 		}
 	}

@@ -30,8 +30,12 @@ func writeAtomic(ctx context.Context, tenant *kvclient.Tenant, items []kvclient.
 func (s *grpcService) WriteAtomic(ctx context.Context, request *pb.WriteAtomicRequest) (*pb.WriteResponse, error) {
 	items := make([]kvclient.AtomicItem, len(request.Items))
 	for index, item := range request.Items {
+		expiry, err := kvclient.ParseExpiry(item.Ttl, decodeOptionalTimestamp(item.ExpiresAt))
+		if err != nil {
+			return nil, convertToGRPCError(wire.DescribeItemError(index, err))
+		}
 		items[index] = kvclient.AtomicItem{IsCheck: item.Check, Write: kvclient.Write{
-			Key: item.Key, Value: item.Value, IsDelete: item.Delete, IfMatch: decodeOptionalTimestamp(item.IfMatch), IfAbsent: item.IfAbsent,
+			Key: item.Key, Value: item.Value, IsDelete: item.Delete, IfMatch: decodeOptionalTimestamp(item.IfMatch), IfAbsent: item.IfAbsent, Expiry: expiry,
 		}}
 	}
 	return serveCall(ctx, s, request.After, func(ctx context.Context, session *kvclient.Session) (*pb.WriteResponse, error) {
@@ -42,12 +46,14 @@ func (s *grpcService) WriteAtomic(ctx context.Context, request *pb.WriteAtomicRe
 
 func decodeWriteAtomic(in *input) operation {
 	type element struct {
-		Key      []byte                       `json:"key"`
-		Value    []byte                       `json:"value"`
-		IsDelete bool                         `json:"delete"`
-		IsCheck  bool                         `json:"check"`
-		IfMatch  optionalField[hlc.Timestamp] `json:"if_match"`
-		IfAbsent optionalField[bool]          `json:"if_absent"`
+		Key       []byte                       `json:"key"`
+		Value     []byte                       `json:"value"`
+		IsDelete  bool                         `json:"delete"`
+		IsCheck   bool                         `json:"check"`
+		IfMatch   optionalField[hlc.Timestamp] `json:"if_match"`
+		IfAbsent  optionalField[bool]          `json:"if_absent"`
+		TTL       optionalField[string]        `json:"ttl"`
+		ExpiresAt optionalField[hlc.Timestamp] `json:"expires_at"`
 	}
 	var body struct {
 		Items batchArray[element] `json:"items"`
@@ -58,6 +64,7 @@ func decodeWriteAtomic(in *input) operation {
 	for index, item := range body.Items {
 		items[index] = kvclient.AtomicItem{IsCheck: item.IsCheck, Write: kvclient.Write{
 			Key: item.Key, Value: item.Value, IsDelete: item.IsDelete, IfMatch: kvclient.OptionalTimestamp(item.IfMatch), IfAbsent: item.IfAbsent.Value,
+			Expiry: in.decodeExpiry("items", index, item.TTL, item.ExpiresAt),
 		}}
 	}
 	return in.bindTenant(func(ctx context.Context, tenant *kvclient.Tenant) (response, error) {

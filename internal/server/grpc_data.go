@@ -70,8 +70,12 @@ func (s *grpcService) Put(ctx context.Context, request *pb.PutRequest) (*pb.Writ
 	if request.Value == nil {
 		return nil, convertToGRPCError(errUnsetValue)
 	}
+	expiry, err := kvclient.ParseExpiry(request.Ttl, decodeOptionalTimestamp(request.ExpiresAt))
+	if err != nil {
+		return nil, convertToGRPCError(err)
+	}
 	return s.serveWrite(ctx, request, request.After, kvclient.Write{
-		Key: request.Key, Value: request.Value,
+		Key: request.Key, Value: request.Value, Expiry: expiry,
 		IfMatch: decodeOptionalTimestamp(request.IfMatch), IfAbsent: request.IfAbsent, IdempotencyKey: request.IdempotencyKey,
 	})
 }
@@ -89,8 +93,12 @@ func (s *grpcService) WriteBatch(ctx context.Context, request *pb.WriteBatchRequ
 	}
 	writes := make([]kvclient.Write, len(request.Writes))
 	for index, write := range request.Writes {
+		expiry, err := kvclient.ParseExpiry(write.Ttl, decodeOptionalTimestamp(write.ExpiresAt))
+		if err != nil {
+			return nil, convertToGRPCError(wire.InvalidArgumentf("writes[%d]: %s", index, wire.ErrorResponse(err).Message))
+		}
 		writes[index] = kvclient.Write{
-			Key: write.Key, Value: write.Value, IsDelete: write.Delete,
+			Key: write.Key, Value: write.Value, IsDelete: write.Delete, Expiry: expiry,
 			IfMatch: decodeOptionalTimestamp(write.IfMatch), IfAbsent: write.IfAbsent, IdempotencyKey: write.IdempotencyKey,
 		}
 	}
@@ -111,7 +119,7 @@ func (s *grpcService) WriteBatch(ctx context.Context, request *pb.WriteBatchRequ
 func (s *grpcService) Get(ctx context.Context, request *pb.GetRequest) (*pb.GetResponse, error) {
 	return serveRead(ctx, s, request, request.At, func(ctx context.Context, tenant *kvclient.Tenant, options kvclient.ReadOptions) (*pb.GetResponse, error) {
 		result, err := getValue(ctx, tenant, request.Key, options)
-		return &pb.GetResponse{Timestamp: uint64(result.Timestamp), Value: result.Value, VersionTimestamp: uint64(result.Version)}, err
+		return &pb.GetResponse{Timestamp: uint64(result.Timestamp), Value: result.Value, VersionTimestamp: uint64(result.Version), ExpiresAt: uint64(result.ExpiresAt)}, err
 	})
 }
 
@@ -122,7 +130,7 @@ func (s *grpcService) MultiGet(ctx context.Context, request *pb.MultiGetRequest)
 		for index, result := range results {
 			response.Timestamp = uint64(result.Timestamp)
 			response.Results[index] = &pb.GetResult{
-				Key: request.Keys[index], Found: result.Found, Value: result.Value, Timestamp: uint64(result.Version),
+				Key: request.Keys[index], Found: result.Found, Value: result.Value, Timestamp: uint64(result.Version), ExpiresAt: uint64(result.ExpiresAt),
 			}
 		}
 		return response, err
@@ -142,7 +150,9 @@ func (s *grpcService) Scan(ctx context.Context, request *pb.ScanRequest) (*pb.Sc
 		}, options)
 		items := make([]*pb.Item, len(page.Items))
 		for index, item := range page.Items {
-			items[index] = &pb.Item{Key: item.Key, Value: item.Value, Timestamp: uint64(item.Timestamp), Deleted: item.IsDeleted}
+			items[index] = &pb.Item{
+				Key: item.Key, Value: item.Value, Timestamp: uint64(item.Timestamp), Deleted: item.IsDeleted, ExpiresAt: uint64(item.ExpiresAt), Expired: item.IsExpired,
+			}
 		}
 		return &pb.ScanResponse{Timestamp: uint64(page.Timestamp), Items: items, NextPageToken: page.NextPageToken, Cursor: page.Cursor}, since.CorrectError(err)
 	})
@@ -153,7 +163,7 @@ func (s *grpcService) History(ctx context.Context, request *pb.HistoryRequest) (
 		page, err := tenant.History(ctx, kvclient.HistoryQuery{Key: request.Key, Limit: decodeLimit(request.Limit), PageToken: request.PageToken}, options)
 		items := make([]*pb.Version, len(page.Items))
 		for index, item := range page.Items {
-			items[index] = &pb.Version{Timestamp: uint64(item.Timestamp), Value: item.Value, Deleted: item.IsDeleted}
+			items[index] = &pb.Version{Timestamp: uint64(item.Timestamp), Value: item.Value, Deleted: item.IsDeleted, ExpiresAt: uint64(item.ExpiresAt), Expired: item.IsExpired}
 		}
 		return &pb.HistoryResponse{
 			Timestamp: uint64(page.Timestamp), Items: items, NextPageToken: page.NextPageToken, CompleteSince: uint64(page.CompleteSince),

@@ -66,7 +66,7 @@ func sendEvents(stream grpc.ServerStream, events []kvclient.Event) error {
 	for index, event := range events {
 		encoded := &pb.Event{
 			Type: eventTypes[event.Type], TenantId: uint64(event.TenantID), TenantName: event.TenantName,
-			Key: event.Key, Value: event.Value, Timestamp: uint64(event.Timestamp), Cursor: event.Cursor,
+			Key: event.Key, Value: event.Value, Timestamp: uint64(event.Timestamp), Cursor: event.Cursor, ExpiresAt: uint64(event.ExpiresAt), Expired: event.IsExpired,
 		}
 		if response.Events, byteCount = append(response.Events, encoded), byteCount+encoded.SizeVT(); byteCount >= watchChunkBytes || index == len(events)-1 {
 			if err := sendAndWait(stream, response); err != nil {

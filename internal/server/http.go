@@ -80,8 +80,8 @@ type httpHandler struct {
 type response struct {
 	// status is 200 if zero.
 	status int
-	// timestamp and version are the Driftproof-Timestamp and ETag headers, omitted if zero.
-	timestamp, version hlc.Timestamp
+	// timestamp, version and expiresAt are the Driftproof-Timestamp, ETag and Driftproof-Expires-At headers, omitted if zero.
+	timestamp, version, expiresAt hlc.Timestamp
 	// document is the body, as JSON. If it is nil, value is the raw body.
 	document any
 	value    []byte
@@ -225,6 +225,9 @@ func writeResponse(writer http.ResponseWriter, result response) {
 	}
 	if result.timestamp != 0 {
 		header[timestampHeader] = []string{result.timestamp.String()}
+	}
+	if result.expiresAt != 0 {
+		header[expiresAtHeader] = []string{result.expiresAt.String()}
 	}
 	if result.version != 0 {
 		header["ETag"] = []string{`"` + result.version.String() + `"`} // Set would spell it Etag.

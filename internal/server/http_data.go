@@ -19,7 +19,10 @@ func (in *input) bindTenant(run func(context.Context, *kvclient.Tenant) (respons
 
 func (in *input) getKey() []byte { return []byte(in.variables.key) }
 
-func decodePut(in *input) operation    { return decodeWrite(in, kvclient.Write{Value: in.body}) }
+func decodePut(in *input) operation {
+	return decodeWrite(in, kvclient.Write{Value: in.body, Expiry: in.getExpiry()})
+}
+
 func decodeDelete(in *input) operation { return decodeWrite(in, kvclient.Write{IsDelete: true}) }
 
 func decodeWrite(in *input, write kvclient.Write) operation {
@@ -45,6 +48,8 @@ func decodeWriteBatch(in *input) operation {
 		IfMatch        optionalField[hlc.Timestamp] `json:"if_match"`
 		IfAbsent       optionalField[bool]          `json:"if_absent"`
 		IdempotencyKey optionalField[string]        `json:"idempotency_key"`
+		TTL            optionalField[string]        `json:"ttl"`
+		ExpiresAt      optionalField[hlc.Timestamp] `json:"expires_at"`
 	}
 	var body struct {
 		Writes batchArray[element] `json:"writes"`
@@ -66,6 +71,7 @@ func decodeWriteBatch(in *input) operation {
 		writes = append(writes, kvclient.Write{
 			Key: decoded.Key, Value: decoded.Value, IsDelete: decoded.IsDelete,
 			IfMatch: kvclient.OptionalTimestamp(decoded.IfMatch), IfAbsent: decoded.IfAbsent.Value, IdempotencyKey: decoded.IdempotencyKey.Value,
+			Expiry: in.decodeExpiry("writes", index, decoded.TTL, decoded.ExpiresAt),
 		})
 	}
 	return in.bindTenant(func(ctx context.Context, tenant *kvclient.Tenant) (response, error) {
@@ -78,7 +84,7 @@ func decodeGet(in *input) operation {
 	options := in.getReadOptions()
 	return in.bindTenant(func(ctx context.Context, tenant *kvclient.Tenant) (response, error) {
 		result, err := getValue(ctx, tenant, in.getKey(), options)
-		return response{timestamp: result.Timestamp, version: result.Version, value: result.Value}, err
+		return response{timestamp: result.Timestamp, version: result.Version, expiresAt: result.ExpiresAt, value: result.Value}, err
 	})
 }
 

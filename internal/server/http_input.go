@@ -22,6 +22,7 @@ const (
 	headerPrefix      = "Driftproof-"
 	timestampHeader   = headerPrefix + "Timestamp"
 	afterHeader       = headerPrefix + "After"
+	expiresAtHeader   = headerPrefix + "Expires-At"
 	idempotencyHeader = "Idempotency-Key"
 	ifMatchHeader     = "If-Match"
 	ifNoneMatchHeader = "If-None-Match"
@@ -234,4 +235,23 @@ func (in *input) getIfAbsent() bool {
 		in.failf("header %s is %.64q, expected *", ifNoneMatchHeader, value)
 	}
 	return present
+}
+
+func (in *input) getExpiry() kvclient.Expiry {
+	var ttl *string
+	if in.query.Has("ttl") {
+		ttl = new(in.query.Get("ttl"))
+	}
+	expiry, err := kvclient.ParseExpiry(ttl, in.parseTimestamp("expires_at", in.query.Get("expires_at")))
+	in.fail(err)
+	return expiry
+}
+
+// decodeExpiry takes the fields of the element at index of the body's array.
+func (in *input) decodeExpiry(array string, index int, ttl optionalField[string], expiresAt optionalField[hlc.Timestamp]) kvclient.Expiry {
+	expiry, err := kvclient.ParseExpiry(ttl.getPointer(), kvclient.OptionalTimestamp(expiresAt))
+	if err != nil {
+		in.failf("request body: %s[%d]: %s", array, index, wire.ErrorResponse(err).Message)
+	}
+	return expiry
 }

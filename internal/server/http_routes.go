@@ -55,7 +55,7 @@ func listAPIRoutes(config *Config) []route {
 	batchHeaders, writeHeaders := []string{idempotencyHeader}, []string{idempotencyHeader, ifMatchHeader, ifNoneMatchHeader}
 	return []route{
 		{method: "GET", pattern: tenant + "/keys/{key}", access: auth.AccessRead, decode: decodeGet, parameters: read},
-		{method: "PUT", pattern: tenant + "/keys/{key}", access: auth.AccessWrite, decode: decodePut, parameters: pinned, headers: writeHeaders, maxBodyBytes: keyspace.MaxValueBytes},
+		{method: "PUT", pattern: tenant + "/keys/{key}", access: auth.AccessWrite, decode: decodePut, parameters: []string{"tenant_id", "ttl", "expires_at"}, headers: writeHeaders, maxBodyBytes: keyspace.MaxValueBytes},
 		{method: "DELETE", pattern: tenant + "/keys/{key}", access: auth.AccessWrite, decode: decodeDelete, parameters: pinned, headers: writeHeaders},
 		{method: "GET", pattern: tenant + "/keys", access: auth.AccessRead, decode: decodeScan, parameters: append([]string{"prefix", "start", "end", "with_cursor", "cursor", "since", "unchecked_since", "reverse", "keys_only", "limit", "page_token"}, read...)},
 		{method: "GET", pattern: tenant + "/history/{key}", access: auth.AccessRead, decode: decodeHistory, parameters: append([]string{"limit", "page_token"}, read...)},

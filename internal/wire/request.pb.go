@@ -443,8 +443,10 @@ type Request struct {
 	Evidence *Evidence `protobuf:"bytes,401,opt,name=evidence,proto3" json:"evidence,omitempty"`
 	// A timestamp read makes an idle shard log no watermark.
 	IgnoresWatermark bool `protobuf:"varint,402,opt,name=ignores_watermark,json=ignoresWatermark,proto3" json:"ignores_watermark,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Only in a put, from cluster version 4 on. An earlier build ignores it, so the sender first asks for accepts_bulk_writes.
+	Expiry        *Expiry `protobuf:"bytes,450,opt,name=expiry,proto3" json:"expiry,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
@@ -813,6 +815,13 @@ func (x *Request) GetIgnoresWatermark() bool {
 	return false
 }
 
+func (x *Request) GetExpiry() *Expiry {
+	if x != nil {
+		return x.Expiry
+	}
+	return nil
+}
+
 // TransactionStep is a condition and a write on one key. Keys are distinct within a transaction.
 type TransactionStep struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -822,6 +831,7 @@ type TransactionStep struct {
 	Value             []byte    `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
 	Condition         Condition `protobuf:"varint,4,opt,name=condition,proto3,enum=driftproof.internal.v1.Condition" json:"condition,omitempty"`
 	ExpectedTimestamp uint64    `protobuf:"fixed64,5,opt,name=expected_timestamp,json=expectedTimestamp,proto3" json:"expected_timestamp,omitempty"`
+	Expiry            *Expiry   `protobuf:"bytes,6,opt,name=expiry,proto3" json:"expiry,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -891,6 +901,66 @@ func (x *TransactionStep) GetExpectedTimestamp() uint64 {
 	return 0
 }
 
+func (x *TransactionStep) GetExpiry() *Expiry {
+	if x != nil {
+		return x.Expiry
+	}
+	return nil
+}
+
+// Expiry has exactly one of its fields.
+type Expiry struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TtlMs         uint64                 `protobuf:"varint,1,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	Timestamp     uint64                 `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Expiry) Reset() {
+	*x = Expiry{}
+	mi := &file_internal_wire_request_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Expiry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Expiry) ProtoMessage() {}
+
+func (x *Expiry) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_request_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
+func (*Expiry) Descriptor() ([]byte, []int) {
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Expiry) GetTtlMs() uint64 {
+	if x != nil {
+		return x.TtlMs
+	}
+	return 0
+}
+
+func (x *Expiry) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
 // Poll holds the options of OPERATION_POLL.
 type Poll struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -908,7 +978,7 @@ type Poll struct {
 
 func (x *Poll) Reset() {
 	*x = Poll{}
-	mi := &file_internal_wire_request_proto_msgTypes[2]
+	mi := &file_internal_wire_request_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -920,7 +990,7 @@ func (x *Poll) String() string {
 func (*Poll) ProtoMessage() {}
 
 func (x *Poll) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[2]
+	mi := &file_internal_wire_request_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -933,7 +1003,7 @@ func (x *Poll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Poll.ProtoReflect.Descriptor instead.
 func (*Poll) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Poll) GetWaitMs() uint32 {
@@ -981,7 +1051,7 @@ type PollResult struct {
 
 func (x *PollResult) Reset() {
 	*x = PollResult{}
-	mi := &file_internal_wire_request_proto_msgTypes[3]
+	mi := &file_internal_wire_request_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -993,7 +1063,7 @@ func (x *PollResult) String() string {
 func (*PollResult) ProtoMessage() {}
 
 func (x *PollResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[3]
+	mi := &file_internal_wire_request_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1006,7 +1076,7 @@ func (x *PollResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollResult.ProtoReflect.Descriptor instead.
 func (*PollResult) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PollResult) GetResumeKey() []byte {
@@ -1052,7 +1122,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_internal_wire_request_proto_msgTypes[4]
+	mi := &file_internal_wire_request_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1064,7 +1134,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[4]
+	mi := &file_internal_wire_request_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1077,7 +1147,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Evidence) GetLineageId() uint64 {
@@ -1112,7 +1182,7 @@ type CheckedKey struct {
 
 func (x *CheckedKey) Reset() {
 	*x = CheckedKey{}
-	mi := &file_internal_wire_request_proto_msgTypes[5]
+	mi := &file_internal_wire_request_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1124,7 +1194,7 @@ func (x *CheckedKey) String() string {
 func (*CheckedKey) ProtoMessage() {}
 
 func (x *CheckedKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[5]
+	mi := &file_internal_wire_request_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1137,7 +1207,7 @@ func (x *CheckedKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckedKey.ProtoReflect.Descriptor instead.
 func (*CheckedKey) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CheckedKey) GetKey() []byte {
@@ -1161,14 +1231,16 @@ type Item struct {
 	Timestamp uint64                 `protobuf:"fixed64,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	Deleted   bool                   `protobuf:"varint,4,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	// Set only by a poll.
-	TenantId      uint64 `protobuf:"varint,15,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	TenantId uint64 `protobuf:"varint,15,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	// A tombstone has it if an expiry has written that.
+	ExpiresAt     uint64 `protobuf:"fixed64,14,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_internal_wire_request_proto_msgTypes[6]
+	mi := &file_internal_wire_request_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1180,7 +1252,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[6]
+	mi := &file_internal_wire_request_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1193,7 +1265,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Item) GetKey() []byte {
@@ -1231,6 +1303,13 @@ func (x *Item) GetTenantId() uint64 {
 	return 0
 }
 
+func (x *Item) GetExpiresAt() uint64 {
+	if x != nil {
+		return x.ExpiresAt
+	}
+	return 0
+}
+
 // Route is a hint for reaching a shard.
 type Route struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1245,7 +1324,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_internal_wire_request_proto_msgTypes[7]
+	mi := &file_internal_wire_request_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1257,7 +1336,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[7]
+	mi := &file_internal_wire_request_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1270,7 +1349,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Route) GetShard() *Descriptor {
@@ -1329,15 +1408,17 @@ type Response struct {
 	Poll           *PollResult `protobuf:"bytes,400,opt,name=poll,proto3" json:"poll,omitempty"`
 	Evidence       *Evidence   `protobuf:"bytes,401,opt,name=evidence,proto3" json:"evidence,omitempty"`
 	UnmatchedCount uint64      `protobuf:"varint,150,opt,name=unmatched_count,json=unmatchedCount,proto3" json:"unmatched_count,omitempty"`
-	// Set in the response to a timestamp read once every node knows OPERATION_BULK_WRITE.
+	// Set in the response to a timestamp read once every node knows OPERATION_BULK_WRITE and Expiry.
 	AcceptsBulkWrites bool `protobuf:"varint,151,opt,name=accepts_bulk_writes,json=acceptsBulkWrites,proto3" json:"accepts_bulk_writes,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The expiry of value, or 0.
+	ExpiresAt     uint64 `protobuf:"fixed64,450,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_internal_wire_request_proto_msgTypes[8]
+	mi := &file_internal_wire_request_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1349,7 +1430,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[8]
+	mi := &file_internal_wire_request_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1362,7 +1443,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Response) GetId() uint64 {
@@ -1547,6 +1628,13 @@ func (x *Response) GetAcceptsBulkWrites() bool {
 	return false
 }
 
+func (x *Response) GetExpiresAt() uint64 {
+	if x != nil {
+		return x.ExpiresAt
+	}
+	return 0
+}
+
 // Each frame of a stream from the Go client, or from a node's router, is a RequestBatch.
 type RequestBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1557,7 +1645,7 @@ type RequestBatch struct {
 
 func (x *RequestBatch) Reset() {
 	*x = RequestBatch{}
-	mi := &file_internal_wire_request_proto_msgTypes[9]
+	mi := &file_internal_wire_request_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1569,7 +1657,7 @@ func (x *RequestBatch) String() string {
 func (*RequestBatch) ProtoMessage() {}
 
 func (x *RequestBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[9]
+	mi := &file_internal_wire_request_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1582,7 +1670,7 @@ func (x *RequestBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestBatch.ProtoReflect.Descriptor instead.
 func (*RequestBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RequestBatch) GetRequests() []*Request {
@@ -1604,7 +1692,7 @@ type ResponseBatch struct {
 
 func (x *ResponseBatch) Reset() {
 	*x = ResponseBatch{}
-	mi := &file_internal_wire_request_proto_msgTypes[10]
+	mi := &file_internal_wire_request_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1616,7 +1704,7 @@ func (x *ResponseBatch) String() string {
 func (*ResponseBatch) ProtoMessage() {}
 
 func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[10]
+	mi := &file_internal_wire_request_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1629,7 +1717,7 @@ func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResponseBatch.ProtoReflect.Descriptor instead.
 func (*ResponseBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ResponseBatch) GetResponses() []*Response {
@@ -1658,7 +1746,7 @@ type ResponseChunk struct {
 
 func (x *ResponseChunk) Reset() {
 	*x = ResponseChunk{}
-	mi := &file_internal_wire_request_proto_msgTypes[11]
+	mi := &file_internal_wire_request_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1670,7 +1758,7 @@ func (x *ResponseChunk) String() string {
 func (*ResponseChunk) ProtoMessage() {}
 
 func (x *ResponseChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[11]
+	mi := &file_internal_wire_request_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1683,7 +1771,7 @@ func (x *ResponseChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResponseChunk.ProtoReflect.Descriptor instead.
 func (*ResponseChunk) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ResponseChunk) GetId() uint64 {
@@ -1727,7 +1815,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_internal_wire_request_proto_msgTypes[12]
+	mi := &file_internal_wire_request_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1739,7 +1827,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[12]
+	mi := &file_internal_wire_request_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1752,7 +1840,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Node) GetId() uint64 {
@@ -1818,7 +1906,7 @@ type Directory struct {
 
 func (x *Directory) Reset() {
 	*x = Directory{}
-	mi := &file_internal_wire_request_proto_msgTypes[13]
+	mi := &file_internal_wire_request_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1830,7 +1918,7 @@ func (x *Directory) String() string {
 func (*Directory) ProtoMessage() {}
 
 func (x *Directory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[13]
+	mi := &file_internal_wire_request_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1843,7 +1931,7 @@ func (x *Directory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directory.ProtoReflect.Descriptor instead.
 func (*Directory) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Directory) GetClusterId() string {
@@ -1878,7 +1966,7 @@ var File_internal_wire_request_proto protoreflect.FileDescriptor
 
 const file_internal_wire_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/request.proto\x12\x16driftproof.internal.v1\x1a\x19internal/wire/shard.proto\x1a\x1binternal/wire/version.proto\"\x86\x0e\n" +
+	"\x1binternal/wire/request.proto\x12\x16driftproof.internal.v1\x1a\x19internal/wire/shard.proto\x1a\x1binternal/wire/version.proto\"\xbf\x0e\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12?\n" +
 	"\toperation\x18\x02 \x01(\x0e2!.driftproof.internal.v1.OperationR\toperation\x12\x19\n" +
@@ -1936,13 +2024,18 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x10omit_other_nodes\x18\xab\x01 \x01(\bR\x0eomitOtherNodes\x121\n" +
 	"\x04poll\x18\x90\x03 \x01(\v2\x1c.driftproof.internal.v1.PollR\x04poll\x12=\n" +
 	"\bevidence\x18\x91\x03 \x01(\v2 .driftproof.internal.v1.EvidenceR\bevidence\x12,\n" +
-	"\x11ignores_watermark\x18\x92\x03 \x01(\bR\x10ignoresWatermarkJ\x04\b\x1b\x10\x1cJ\x04\b!\x10\"\"\xea\x01\n" +
+	"\x11ignores_watermark\x18\x92\x03 \x01(\bR\x10ignoresWatermark\x127\n" +
+	"\x06expiry\x18\xc2\x03 \x01(\v2\x1e.driftproof.internal.v1.ExpiryR\x06expiryJ\x04\b\x1b\x10\x1cJ\x04\b!\x10\"\"\xa2\x02\n" +
 	"\x0fTransactionStep\x12?\n" +
 	"\toperation\x18\x01 \x01(\x0e2!.driftproof.internal.v1.OperationR\toperation\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12?\n" +
 	"\tcondition\x18\x04 \x01(\x0e2!.driftproof.internal.v1.ConditionR\tcondition\x12-\n" +
-	"\x12expected_timestamp\x18\x05 \x01(\x06R\x11expectedTimestamp\"\x89\x01\n" +
+	"\x12expected_timestamp\x18\x05 \x01(\x06R\x11expectedTimestamp\x126\n" +
+	"\x06expiry\x18\x06 \x01(\v2\x1e.driftproof.internal.v1.ExpiryR\x06expiry\"=\n" +
+	"\x06Expiry\x12\x15\n" +
+	"\x06ttl_ms\x18\x01 \x01(\x04R\x05ttlMs\x12\x1c\n" +
+	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\"\x89\x01\n" +
 	"\x04Poll\x12\x17\n" +
 	"\await_ms\x18\x01 \x01(\rR\x06waitMs\x12\x1b\n" +
 	"\tmax_bytes\x18\x02 \x01(\rR\bmaxBytes\x12&\n" +
@@ -1963,17 +2056,19 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\n" +
 	"CheckedKey\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05since\x18\x02 \x01(\x06R\x05since\"\x83\x01\n" +
+	"\x05since\x18\x02 \x01(\x06R\x05since\"\xa2\x01\n" +
 	"\x04Item\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1c\n" +
 	"\ttimestamp\x18\x03 \x01(\x06R\ttimestamp\x12\x18\n" +
 	"\adeleted\x18\x04 \x01(\bR\adeleted\x12\x1b\n" +
-	"\ttenant_id\x18\x0f \x01(\x04R\btenantId\"{\n" +
+	"\ttenant_id\x18\x0f \x01(\x04R\btenantId\x12\x1d\n" +
+	"\n" +
+	"expires_at\x18\x0e \x01(\x06R\texpiresAt\"{\n" +
 	"\x05Route\x128\n" +
 	"\x05shard\x18\x01 \x01(\v2\".driftproof.internal.v1.DescriptorR\x05shard\x12$\n" +
 	"\x0eleader_node_id\x18\x02 \x01(\x04R\fleaderNodeId\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\xfe\a\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\x9e\b\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x120\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x1c.driftproof.internal.v1.CodeR\x04code\x12\x18\n" +
@@ -2005,7 +2100,9 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x04poll\x18\x90\x03 \x01(\v2\".driftproof.internal.v1.PollResultR\x04poll\x12=\n" +
 	"\bevidence\x18\x91\x03 \x01(\v2 .driftproof.internal.v1.EvidenceR\bevidence\x12(\n" +
 	"\x0funmatched_count\x18\x96\x01 \x01(\x04R\x0eunmatchedCount\x12/\n" +
-	"\x13accepts_bulk_writes\x18\x97\x01 \x01(\bR\x11acceptsBulkWritesB\x11\n" +
+	"\x13accepts_bulk_writes\x18\x97\x01 \x01(\bR\x11acceptsBulkWrites\x12\x1e\n" +
+	"\n" +
+	"expires_at\x18\xc2\x03 \x01(\x06R\texpiresAtB\x11\n" +
 	"\x0f_complete_since\"K\n" +
 	"\fRequestBatch\x12;\n" +
 	"\brequests\x18\x01 \x03(\v2\x1f.driftproof.internal.v1.RequestR\brequests\"\x8c\x01\n" +
@@ -2105,54 +2202,57 @@ func file_internal_wire_request_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_request_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_wire_request_proto_goTypes = []any{
 	(Operation)(0),          // 0: driftproof.internal.v1.Operation
 	(Condition)(0),          // 1: driftproof.internal.v1.Condition
 	(Code)(0),               // 2: driftproof.internal.v1.Code
 	(*Request)(nil),         // 3: driftproof.internal.v1.Request
 	(*TransactionStep)(nil), // 4: driftproof.internal.v1.TransactionStep
-	(*Poll)(nil),            // 5: driftproof.internal.v1.Poll
-	(*PollResult)(nil),      // 6: driftproof.internal.v1.PollResult
-	(*Evidence)(nil),        // 7: driftproof.internal.v1.Evidence
-	(*CheckedKey)(nil),      // 8: driftproof.internal.v1.CheckedKey
-	(*Item)(nil),            // 9: driftproof.internal.v1.Item
-	(*Route)(nil),           // 10: driftproof.internal.v1.Route
-	(*Response)(nil),        // 11: driftproof.internal.v1.Response
-	(*RequestBatch)(nil),    // 12: driftproof.internal.v1.RequestBatch
-	(*ResponseBatch)(nil),   // 13: driftproof.internal.v1.ResponseBatch
-	(*ResponseChunk)(nil),   // 14: driftproof.internal.v1.ResponseChunk
-	(*Node)(nil),            // 15: driftproof.internal.v1.Node
-	(*Directory)(nil),       // 16: driftproof.internal.v1.Directory
-	(*Descriptor)(nil),      // 17: driftproof.internal.v1.Descriptor
-	(*Build)(nil),           // 18: driftproof.internal.v1.Build
+	(*Expiry)(nil),          // 5: driftproof.internal.v1.Expiry
+	(*Poll)(nil),            // 6: driftproof.internal.v1.Poll
+	(*PollResult)(nil),      // 7: driftproof.internal.v1.PollResult
+	(*Evidence)(nil),        // 8: driftproof.internal.v1.Evidence
+	(*CheckedKey)(nil),      // 9: driftproof.internal.v1.CheckedKey
+	(*Item)(nil),            // 10: driftproof.internal.v1.Item
+	(*Route)(nil),           // 11: driftproof.internal.v1.Route
+	(*Response)(nil),        // 12: driftproof.internal.v1.Response
+	(*RequestBatch)(nil),    // 13: driftproof.internal.v1.RequestBatch
+	(*ResponseBatch)(nil),   // 14: driftproof.internal.v1.ResponseBatch
+	(*ResponseChunk)(nil),   // 15: driftproof.internal.v1.ResponseChunk
+	(*Node)(nil),            // 16: driftproof.internal.v1.Node
+	(*Directory)(nil),       // 17: driftproof.internal.v1.Directory
+	(*Descriptor)(nil),      // 18: driftproof.internal.v1.Descriptor
+	(*Build)(nil),           // 19: driftproof.internal.v1.Build
 }
 var file_internal_wire_request_proto_depIdxs = []int32{
 	0,  // 0: driftproof.internal.v1.Request.operation:type_name -> driftproof.internal.v1.Operation
 	1,  // 1: driftproof.internal.v1.Request.condition:type_name -> driftproof.internal.v1.Condition
 	4,  // 2: driftproof.internal.v1.Request.steps:type_name -> driftproof.internal.v1.TransactionStep
-	8,  // 3: driftproof.internal.v1.Request.checked_keys:type_name -> driftproof.internal.v1.CheckedKey
-	5,  // 4: driftproof.internal.v1.Request.poll:type_name -> driftproof.internal.v1.Poll
-	7,  // 5: driftproof.internal.v1.Request.evidence:type_name -> driftproof.internal.v1.Evidence
-	0,  // 6: driftproof.internal.v1.TransactionStep.operation:type_name -> driftproof.internal.v1.Operation
-	1,  // 7: driftproof.internal.v1.TransactionStep.condition:type_name -> driftproof.internal.v1.Condition
-	17, // 8: driftproof.internal.v1.Route.shard:type_name -> driftproof.internal.v1.Descriptor
-	2,  // 9: driftproof.internal.v1.Response.code:type_name -> driftproof.internal.v1.Code
-	9,  // 10: driftproof.internal.v1.Response.items:type_name -> driftproof.internal.v1.Item
-	10, // 11: driftproof.internal.v1.Response.route:type_name -> driftproof.internal.v1.Route
-	6,  // 12: driftproof.internal.v1.Response.poll:type_name -> driftproof.internal.v1.PollResult
-	7,  // 13: driftproof.internal.v1.Response.evidence:type_name -> driftproof.internal.v1.Evidence
-	3,  // 14: driftproof.internal.v1.RequestBatch.requests:type_name -> driftproof.internal.v1.Request
-	11, // 15: driftproof.internal.v1.ResponseBatch.responses:type_name -> driftproof.internal.v1.Response
-	14, // 16: driftproof.internal.v1.ResponseBatch.chunk:type_name -> driftproof.internal.v1.ResponseChunk
-	18, // 17: driftproof.internal.v1.Node.build:type_name -> driftproof.internal.v1.Build
-	10, // 18: driftproof.internal.v1.Directory.routes:type_name -> driftproof.internal.v1.Route
-	15, // 19: driftproof.internal.v1.Directory.nodes:type_name -> driftproof.internal.v1.Node
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	9,  // 3: driftproof.internal.v1.Request.checked_keys:type_name -> driftproof.internal.v1.CheckedKey
+	6,  // 4: driftproof.internal.v1.Request.poll:type_name -> driftproof.internal.v1.Poll
+	8,  // 5: driftproof.internal.v1.Request.evidence:type_name -> driftproof.internal.v1.Evidence
+	5,  // 6: driftproof.internal.v1.Request.expiry:type_name -> driftproof.internal.v1.Expiry
+	0,  // 7: driftproof.internal.v1.TransactionStep.operation:type_name -> driftproof.internal.v1.Operation
+	1,  // 8: driftproof.internal.v1.TransactionStep.condition:type_name -> driftproof.internal.v1.Condition
+	5,  // 9: driftproof.internal.v1.TransactionStep.expiry:type_name -> driftproof.internal.v1.Expiry
+	18, // 10: driftproof.internal.v1.Route.shard:type_name -> driftproof.internal.v1.Descriptor
+	2,  // 11: driftproof.internal.v1.Response.code:type_name -> driftproof.internal.v1.Code
+	10, // 12: driftproof.internal.v1.Response.items:type_name -> driftproof.internal.v1.Item
+	11, // 13: driftproof.internal.v1.Response.route:type_name -> driftproof.internal.v1.Route
+	7,  // 14: driftproof.internal.v1.Response.poll:type_name -> driftproof.internal.v1.PollResult
+	8,  // 15: driftproof.internal.v1.Response.evidence:type_name -> driftproof.internal.v1.Evidence
+	3,  // 16: driftproof.internal.v1.RequestBatch.requests:type_name -> driftproof.internal.v1.Request
+	12, // 17: driftproof.internal.v1.ResponseBatch.responses:type_name -> driftproof.internal.v1.Response
+	15, // 18: driftproof.internal.v1.ResponseBatch.chunk:type_name -> driftproof.internal.v1.ResponseChunk
+	19, // 19: driftproof.internal.v1.Node.build:type_name -> driftproof.internal.v1.Build
+	11, // 20: driftproof.internal.v1.Directory.routes:type_name -> driftproof.internal.v1.Route
+	16, // 21: driftproof.internal.v1.Directory.nodes:type_name -> driftproof.internal.v1.Node
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_request_proto_init() }
@@ -2162,14 +2262,14 @@ func file_internal_wire_request_proto_init() {
 	}
 	file_internal_wire_shard_proto_init()
 	file_internal_wire_version_proto_init()
-	file_internal_wire_request_proto_msgTypes[8].OneofWrappers = []any{}
+	file_internal_wire_request_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_request_proto_rawDesc), len(file_internal_wire_request_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -369,7 +369,9 @@ type ShardState struct {
 	// The SafePoint.version that the watermark and the holds come from.
 	SafePointVersion uint64 `protobuf:"varint,20,opt,name=safe_point_version,json=safePointVersion,proto3" json:"safe_point_version,omitempty"`
 	// The key groups that have half of their limit or more (A3), from cluster version 4 on.
-	LargeGroups   []*GroupSize `protobuf:"bytes,45,rep,name=large_groups,json=largeGroups,proto3" json:"large_groups,omitempty"`
+	LargeGroups []*GroupSize `protobuf:"bytes,45,rep,name=large_groups,json=largeGroups,proto3" json:"large_groups,omitempty"`
+	// Set once the span may have a version with an expiry. Only then does a leader search for them.
+	HasExpiries   bool `protobuf:"varint,46,opt,name=has_expiries,json=hasExpiries,proto3" json:"has_expiries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -486,6 +488,13 @@ func (x *ShardState) GetLargeGroups() []*GroupSize {
 		return x.LargeGroups
 	}
 	return nil
+}
+
+func (x *ShardState) GetHasExpiries() bool {
+	if x != nil {
+		return x.HasExpiries
+	}
+	return false
 }
 
 // GroupSize is the size of a key group, as its limit counts it.
@@ -1061,7 +1070,9 @@ type Mutation struct {
 	// Shares its timestamp with the previous mutation: they are one transaction.
 	ContinuesTransaction bool `protobuf:"varint,8,opt,name=continues_transaction,json=continuesTransaction,proto3" json:"continues_transaction,omitempty"`
 	// With a kind that stores no version: a hash of the write's operation, condition and value, or 0 if unknown.
-	ContentHash   uint64 `protobuf:"fixed64,9,opt,name=content_hash,json=contentHash,proto3" json:"content_hash,omitempty"`
+	ContentHash uint64 `protobuf:"fixed64,9,opt,name=content_hash,json=contentHash,proto3" json:"content_hash,omitempty"`
+	// The expiry of a put, or the one that has caused a delete; or 0.
+	ExpiresAt     uint64 `protobuf:"fixed64,10,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1155,6 +1166,13 @@ func (x *Mutation) GetContinuesTransaction() bool {
 func (x *Mutation) GetContentHash() uint64 {
 	if x != nil {
 		return x.ContentHash
+	}
+	return 0
+}
+
+func (x *Mutation) GetExpiresAt() uint64 {
+	if x != nil {
+		return x.ExpiresAt
 	}
 	return 0
 }
@@ -1339,7 +1357,7 @@ const file_internal_wire_shard_proto_rawDesc = "" +
 	"\tstart_key\x18\x03 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x04 \x01(\fR\x06endKey\x12;\n" +
 	"\breplicas\x18\x05 \x03(\v2\x1f.driftproof.internal.v1.ReplicaR\breplicas\x12&\n" +
-	"\x0fnext_replica_id\x18\x06 \x01(\x04R\rnextReplicaId\"\xd6\x04\n" +
+	"\x0fnext_replica_id\x18\x06 \x01(\x04R\rnextReplicaId\"\xf9\x04\n" +
 	"\n" +
 	"ShardState\x128\n" +
 	"\x05shard\x18\x01 \x01(\v2\".driftproof.internal.v1.DescriptorR\x05shard\x12#\n" +
@@ -1355,7 +1373,8 @@ const file_internal_wire_shard_proto_rawDesc = "" +
 	"\vmember_runs\x18\f \x03(\v2$.driftproof.internal.v1.ObservedSyncR\n" +
 	"memberRuns\x12,\n" +
 	"\x12safe_point_version\x18\x14 \x01(\x04R\x10safePointVersion\x12D\n" +
-	"\flarge_groups\x18- \x03(\v2!.driftproof.internal.v1.GroupSizeR\vlargeGroupsJ\x04\b\x05\x10\x06J\x04\b\v\x10\f\"@\n" +
+	"\flarge_groups\x18- \x03(\v2!.driftproof.internal.v1.GroupSizeR\vlargeGroups\x12!\n" +
+	"\fhas_expiries\x18. \x01(\bR\vhasExpiriesJ\x04\b\x05\x10\x06J\x04\b\v\x10\f\"@\n" +
 	"\tGroupSize\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x1d\n" +
 	"\n" +
@@ -1396,7 +1415,7 @@ const file_internal_wire_shard_proto_rawDesc = "" +
 	"\n" +
 	"deleted_at\x18\x03 \x01(\x06R\tdeletedAt\x12\x1d\n" +
 	"\n" +
-	"created_at\x18\x04 \x01(\x06R\tcreatedAt\"\xc1\x02\n" +
+	"created_at\x18\x04 \x01(\x06R\tcreatedAt\"\xe0\x02\n" +
 	"\bMutation\x128\n" +
 	"\x04kind\x18\x01 \x01(\x0e2$.driftproof.internal.v1.MutationKindR\x04kind\x12\x1b\n" +
 	"\ttenant_id\x18\x02 \x01(\x04R\btenantId\x12\x10\n" +
@@ -1407,7 +1426,10 @@ const file_internal_wire_shard_proto_rawDesc = "" +
 	"request_id\x18\x06 \x01(\fR\trequestId\x12!\n" +
 	"\frecord_retry\x18\a \x01(\bR\vrecordRetry\x123\n" +
 	"\x15continues_transaction\x18\b \x01(\bR\x14continuesTransaction\x12!\n" +
-	"\fcontent_hash\x18\t \x01(\x06R\vcontentHash\"\xd6\x05\n" +
+	"\fcontent_hash\x18\t \x01(\x06R\vcontentHash\x12\x1d\n" +
+	"\n" +
+	"expires_at\x18\n" +
+	" \x01(\x06R\texpiresAt\"\xd6\x05\n" +
 	"\aCommand\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12>\n" +
 	"\tmutations\x18\x02 \x03(\v2 .driftproof.internal.v1.MutationR\tmutations\x122\n" +

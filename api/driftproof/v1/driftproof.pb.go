@@ -892,7 +892,11 @@ type PutRequest struct {
 	// Fails with condition_failed unless the key has a value whose version has this timestamp.
 	IfMatch *uint64 `protobuf:"varint,7,opt,name=if_match,json=ifMatch,proto3,oneof" json:"if_match,omitempty"`
 	// Fails with condition_failed if the key has a value. Excludes if_match.
-	IfAbsent      bool `protobuf:"varint,8,opt,name=if_absent,json=ifAbsent,proto3" json:"if_absent,omitempty"`
+	IfAbsent bool `protobuf:"varint,8,opt,name=if_absent,json=ifAbsent,proto3" json:"if_absent,omitempty"`
+	// The cluster deletes the key once this duration, such as "72h", has passed. A put without ttl and expires_at never expires.
+	Ttl *string `protobuf:"bytes,9,opt,name=ttl,proto3,oneof" json:"ttl,omitempty"`
+	// The timestamp from which the cluster deletes the key. Excludes ttl.
+	ExpiresAt     *uint64 `protobuf:"varint,10,opt,name=expires_at,json=expiresAt,proto3,oneof" json:"expires_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -981,6 +985,20 @@ func (x *PutRequest) GetIfAbsent() bool {
 		return x.IfAbsent
 	}
 	return false
+}
+
+func (x *PutRequest) GetTtl() string {
+	if x != nil && x.Ttl != nil {
+		return *x.Ttl
+	}
+	return ""
+}
+
+func (x *PutRequest) GetExpiresAt() uint64 {
+	if x != nil && x.ExpiresAt != nil {
+		return *x.ExpiresAt
+	}
+	return 0
 }
 
 // The fields are those of PutRequest.
@@ -1132,6 +1150,8 @@ type Write struct {
 	IdempotencyKey string  `protobuf:"bytes,4,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	IfMatch        *uint64 `protobuf:"varint,5,opt,name=if_match,json=ifMatch,proto3,oneof" json:"if_match,omitempty"`
 	IfAbsent       bool    `protobuf:"varint,6,opt,name=if_absent,json=ifAbsent,proto3" json:"if_absent,omitempty"`
+	Ttl            *string `protobuf:"bytes,9,opt,name=ttl,proto3,oneof" json:"ttl,omitempty"`
+	ExpiresAt      *uint64 `protobuf:"varint,10,opt,name=expires_at,json=expiresAt,proto3,oneof" json:"expires_at,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1206,6 +1226,20 @@ func (x *Write) GetIfAbsent() bool {
 		return x.IfAbsent
 	}
 	return false
+}
+
+func (x *Write) GetTtl() string {
+	if x != nil && x.Ttl != nil {
+		return *x.Ttl
+	}
+	return ""
+}
+
+func (x *Write) GetExpiresAt() uint64 {
+	if x != nil && x.ExpiresAt != nil {
+		return *x.ExpiresAt
+	}
+	return 0
 }
 
 type WriteBatchRequest struct {
@@ -1404,7 +1438,9 @@ type AtomicItem struct {
 	IfMatch  *uint64 `protobuf:"varint,5,opt,name=if_match,json=ifMatch,proto3,oneof" json:"if_match,omitempty"`
 	IfAbsent bool    `protobuf:"varint,6,opt,name=if_absent,json=ifAbsent,proto3" json:"if_absent,omitempty"`
 	// Only evaluates if_match or if_absent. Excludes value and delete.
-	Check         bool `protobuf:"varint,7,opt,name=check,proto3" json:"check,omitempty"`
+	Check         bool    `protobuf:"varint,7,opt,name=check,proto3" json:"check,omitempty"`
+	Ttl           *string `protobuf:"bytes,9,opt,name=ttl,proto3,oneof" json:"ttl,omitempty"`
+	ExpiresAt     *uint64 `protobuf:"varint,10,opt,name=expires_at,json=expiresAt,proto3,oneof" json:"expires_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1479,6 +1515,20 @@ func (x *AtomicItem) GetCheck() bool {
 		return x.Check
 	}
 	return false
+}
+
+func (x *AtomicItem) GetTtl() string {
+	if x != nil && x.Ttl != nil {
+		return *x.Ttl
+	}
+	return ""
+}
+
+func (x *AtomicItem) GetExpiresAt() uint64 {
+	if x != nil && x.ExpiresAt != nil {
+		return *x.ExpiresAt
+	}
+	return 0
 }
 
 type WriteAtomicRequest struct {
@@ -1836,8 +1886,10 @@ type GetResponse struct {
 	Value     []byte `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
 	// The timestamp of the write that stored value. Pass it as if_match.
 	VersionTimestamp uint64 `protobuf:"varint,3,opt,name=version_timestamp,json=versionTimestamp,proto3" json:"version_timestamp,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The expiry of value, or 0 for none.
+	ExpiresAt     uint64 `protobuf:"varint,10,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetResponse) Reset() {
@@ -1887,6 +1939,13 @@ func (x *GetResponse) GetValue() []byte {
 func (x *GetResponse) GetVersionTimestamp() uint64 {
 	if x != nil {
 		return x.VersionTimestamp
+	}
+	return 0
+}
+
+func (x *GetResponse) GetExpiresAt() uint64 {
+	if x != nil {
+		return x.ExpiresAt
 	}
 	return 0
 }
@@ -1992,7 +2051,9 @@ type GetResult struct {
 	Found bool   `protobuf:"varint,2,opt,name=found,proto3" json:"found,omitempty"`
 	Value []byte `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
 	// The timestamp of the write that stored value.
-	Timestamp     uint64 `protobuf:"varint,4,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Timestamp uint64 `protobuf:"varint,4,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// The expiry of value, or 0 for none.
+	ExpiresAt     uint64 `protobuf:"varint,10,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2051,6 +2112,13 @@ func (x *GetResult) GetValue() []byte {
 func (x *GetResult) GetTimestamp() uint64 {
 	if x != nil {
 		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *GetResult) GetExpiresAt() uint64 {
+	if x != nil {
+		return x.ExpiresAt
 	}
 	return 0
 }
@@ -2304,7 +2372,11 @@ type Item struct {
 	// The timestamp of the write that stored value.
 	Timestamp uint64 `protobuf:"varint,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// The change is a delete. Set only in a scan of changes.
-	Deleted       bool `protobuf:"varint,4,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	Deleted bool `protobuf:"varint,4,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	// The expiry of value, or 0 for none.
+	ExpiresAt uint64 `protobuf:"varint,10,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	// The delete is the expiry of the previous version.
+	Expired       bool `protobuf:"varint,11,opt,name=expired,proto3" json:"expired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2363,6 +2435,20 @@ func (x *Item) GetTimestamp() uint64 {
 func (x *Item) GetDeleted() bool {
 	if x != nil {
 		return x.Deleted
+	}
+	return false
+}
+
+func (x *Item) GetExpiresAt() uint64 {
+	if x != nil {
+		return x.ExpiresAt
+	}
+	return 0
+}
+
+func (x *Item) GetExpired() bool {
+	if x != nil {
+		return x.Expired
 	}
 	return false
 }
@@ -2553,7 +2639,11 @@ type Version struct {
 	Timestamp uint64                 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	Value     []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
 	// The version is a delete.
-	Deleted       bool `protobuf:"varint,3,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	Deleted bool `protobuf:"varint,3,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	// The expiry of value, or 0 for none.
+	ExpiresAt uint64 `protobuf:"varint,10,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	// The delete is the expiry of the previous version.
+	Expired       bool `protobuf:"varint,11,opt,name=expired,proto3" json:"expired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2605,6 +2695,20 @@ func (x *Version) GetValue() []byte {
 func (x *Version) GetDeleted() bool {
 	if x != nil {
 		return x.Deleted
+	}
+	return false
+}
+
+func (x *Version) GetExpiresAt() uint64 {
+	if x != nil {
+		return x.ExpiresAt
+	}
+	return 0
+}
+
+func (x *Version) GetExpired() bool {
+	if x != nil {
+		return x.Expired
 	}
 	return false
 }
@@ -2846,14 +2950,18 @@ func (x *WatchRequest) GetHold() string {
 }
 
 type Event struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Type          EventType              `protobuf:"varint,1,opt,name=type,proto3,enum=driftproof.v1.EventType" json:"type,omitempty"`
-	TenantId      uint64                 `protobuf:"varint,2,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
-	Key           []byte                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
-	Value         []byte                 `protobuf:"bytes,4,opt,name=value,proto3" json:"value,omitempty"`
-	Timestamp     uint64                 `protobuf:"varint,5,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	Cursor        string                 `protobuf:"bytes,6,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	TenantName    string                 `protobuf:"bytes,7,opt,name=tenant_name,json=tenantName,proto3" json:"tenant_name,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Type       EventType              `protobuf:"varint,1,opt,name=type,proto3,enum=driftproof.v1.EventType" json:"type,omitempty"`
+	TenantId   uint64                 `protobuf:"varint,2,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	Key        []byte                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	Value      []byte                 `protobuf:"bytes,4,opt,name=value,proto3" json:"value,omitempty"`
+	Timestamp  uint64                 `protobuf:"varint,5,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Cursor     string                 `protobuf:"bytes,6,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	TenantName string                 `protobuf:"bytes,7,opt,name=tenant_name,json=tenantName,proto3" json:"tenant_name,omitempty"`
+	// The expiry of value, or 0 for none.
+	ExpiresAt uint64 `protobuf:"varint,10,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	// The delete is the expiry of the previous version.
+	Expired       bool `protobuf:"varint,11,opt,name=expired,proto3" json:"expired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2935,6 +3043,20 @@ func (x *Event) GetTenantName() string {
 		return x.TenantName
 	}
 	return ""
+}
+
+func (x *Event) GetExpiresAt() uint64 {
+	if x != nil {
+		return x.ExpiresAt
+	}
+	return 0
+}
+
+func (x *Event) GetExpired() bool {
+	if x != nil {
+		return x.Expired
+	}
+	return false
 }
 
 type WatchResponse struct {
@@ -4322,7 +4444,7 @@ const file_api_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x05after\x18\x03 \x01(\x04R\x05after\"5\n" +
 	"\x14DeleteTenantResponse\x12\x1d\n" +
 	"\n" +
-	"deleted_at\x18\x01 \x01(\x04R\tdeletedAt\"\x81\x02\n" +
+	"deleted_at\x18\x01 \x01(\x04R\tdeletedAt\"\xd3\x02\n" +
 	"\n" +
 	"PutRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1b\n" +
@@ -4332,9 +4454,15 @@ const file_api_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x05value\x18\x05 \x01(\fH\x00R\x05value\x88\x01\x01\x12'\n" +
 	"\x0fidempotency_key\x18\x06 \x01(\tR\x0eidempotencyKey\x12\x1e\n" +
 	"\bif_match\x18\a \x01(\x04H\x01R\aifMatch\x88\x01\x01\x12\x1b\n" +
-	"\tif_absent\x18\b \x01(\bR\bifAbsentB\b\n" +
+	"\tif_absent\x18\b \x01(\bR\bifAbsent\x12\x15\n" +
+	"\x03ttl\x18\t \x01(\tH\x02R\x03ttl\x88\x01\x01\x12\"\n" +
+	"\n" +
+	"expires_at\x18\n" +
+	" \x01(\x04H\x03R\texpiresAt\x88\x01\x01B\b\n" +
 	"\x06_valueB\v\n" +
-	"\t_if_match\"\xdf\x01\n" +
+	"\t_if_matchB\x06\n" +
+	"\x04_ttlB\r\n" +
+	"\v_expires_at\"\xdf\x01\n" +
 	"\rDeleteRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1b\n" +
 	"\ttenant_id\x18\x02 \x01(\x04R\btenantId\x12\x14\n" +
@@ -4345,16 +4473,22 @@ const file_api_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\tif_absent\x18\b \x01(\bR\bifAbsentB\v\n" +
 	"\t_if_match\"-\n" +
 	"\rWriteResponse\x12\x1c\n" +
-	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\"\xc9\x01\n" +
+	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\"\x9b\x02\n" +
 	"\x05Write\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x19\n" +
 	"\x05value\x18\x02 \x01(\fH\x00R\x05value\x88\x01\x01\x12\x16\n" +
 	"\x06delete\x18\x03 \x01(\bR\x06delete\x12'\n" +
 	"\x0fidempotency_key\x18\x04 \x01(\tR\x0eidempotencyKey\x12\x1e\n" +
 	"\bif_match\x18\x05 \x01(\x04H\x01R\aifMatch\x88\x01\x01\x12\x1b\n" +
-	"\tif_absent\x18\x06 \x01(\bR\bifAbsentB\b\n" +
+	"\tif_absent\x18\x06 \x01(\bR\bifAbsent\x12\x15\n" +
+	"\x03ttl\x18\t \x01(\tH\x02R\x03ttl\x88\x01\x01\x12\"\n" +
+	"\n" +
+	"expires_at\x18\n" +
+	" \x01(\x04H\x03R\texpiresAt\x88\x01\x01B\b\n" +
 	"\x06_valueB\v\n" +
-	"\t_if_match\"\x8c\x01\n" +
+	"\t_if_matchB\x06\n" +
+	"\x04_ttlB\r\n" +
+	"\v_expires_at\"\x8c\x01\n" +
 	"\x11WriteBatchRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1b\n" +
 	"\ttenant_id\x18\x02 \x01(\x04R\btenantId\x12\x14\n" +
@@ -4366,7 +4500,7 @@ const file_api_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\amessage\x18\x03 \x01(\tR\amessage\"h\n" +
 	"\x12WriteBatchResponse\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x124\n" +
-	"\aresults\x18\x02 \x03(\v2\x1a.driftproof.v1.WriteResultR\aresults\"\xbb\x01\n" +
+	"\aresults\x18\x02 \x03(\v2\x1a.driftproof.v1.WriteResultR\aresults\"\x8d\x02\n" +
 	"\n" +
 	"AtomicItem\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x19\n" +
@@ -4374,9 +4508,15 @@ const file_api_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x06delete\x18\x03 \x01(\bR\x06delete\x12\x1e\n" +
 	"\bif_match\x18\x05 \x01(\x04H\x01R\aifMatch\x88\x01\x01\x12\x1b\n" +
 	"\tif_absent\x18\x06 \x01(\bR\bifAbsent\x12\x14\n" +
-	"\x05check\x18\a \x01(\bR\x05checkB\b\n" +
+	"\x05check\x18\a \x01(\bR\x05check\x12\x15\n" +
+	"\x03ttl\x18\t \x01(\tH\x02R\x03ttl\x88\x01\x01\x12\"\n" +
+	"\n" +
+	"expires_at\x18\n" +
+	" \x01(\x04H\x03R\texpiresAt\x88\x01\x01B\b\n" +
 	"\x06_valueB\v\n" +
-	"\t_if_match\"\xb9\x01\n" +
+	"\t_if_matchB\x06\n" +
+	"\x04_ttlB\r\n" +
+	"\v_expires_at\"\xb9\x01\n" +
 	"\x12WriteAtomicRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1b\n" +
 	"\ttenant_id\x18\x02 \x01(\x04R\btenantId\x12\x14\n" +
@@ -4411,11 +4551,14 @@ const file_api_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x02at\x18\x05 \x01(\x04H\x00R\x02at\x88\x01\x01\x12<\n" +
 	"\vconsistency\x18\x06 \x01(\x0e2\x1a.driftproof.v1.ConsistencyR\vconsistency\x12%\n" +
 	"\x0eallow_follower\x18\a \x01(\bR\rallowFollowerB\x05\n" +
-	"\x03_at\"n\n" +
+	"\x03_at\"\x8d\x01\n" +
 	"\vGetResponse\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12+\n" +
-	"\x11version_timestamp\x18\x03 \x01(\x04R\x10versionTimestamp\"\xf1\x01\n" +
+	"\x11version_timestamp\x18\x03 \x01(\x04R\x10versionTimestamp\x12\x1d\n" +
+	"\n" +
+	"expires_at\x18\n" +
+	" \x01(\x04R\texpiresAt\"\xf1\x01\n" +
 	"\x0fMultiGetRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1b\n" +
 	"\ttenant_id\x18\x02 \x01(\x04R\btenantId\x12\x14\n" +
@@ -4424,12 +4567,15 @@ const file_api_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x02at\x18\x05 \x01(\x04H\x00R\x02at\x88\x01\x01\x12<\n" +
 	"\vconsistency\x18\x06 \x01(\x0e2\x1a.driftproof.v1.ConsistencyR\vconsistency\x12%\n" +
 	"\x0eallow_follower\x18\a \x01(\bR\rallowFollowerB\x05\n" +
-	"\x03_at\"g\n" +
+	"\x03_at\"\x86\x01\n" +
 	"\tGetResult\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05found\x18\x02 \x01(\bR\x05found\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12\x1c\n" +
-	"\ttimestamp\x18\x04 \x01(\x04R\ttimestamp\"d\n" +
+	"\ttimestamp\x18\x04 \x01(\x04R\ttimestamp\x12\x1d\n" +
+	"\n" +
+	"expires_at\x18\n" +
+	" \x01(\x04R\texpiresAt\"d\n" +
 	"\x10MultiGetResponse\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x122\n" +
 	"\aresults\x18\x02 \x03(\v2\x18.driftproof.v1.GetResultR\aresults\"\xa5\x04\n" +
@@ -4456,12 +4602,16 @@ const file_api_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x0funchecked_since\x18\x11 \x01(\x04H\x02R\x0euncheckedSince\x88\x01\x01B\x05\n" +
 	"\x03_atB\b\n" +
 	"\x06_sinceB\x12\n" +
-	"\x10_unchecked_since\"f\n" +
+	"\x10_unchecked_since\"\x9f\x01\n" +
 	"\x04Item\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1c\n" +
 	"\ttimestamp\x18\x03 \x01(\x04R\ttimestamp\x12\x18\n" +
-	"\adeleted\x18\x04 \x01(\bR\adeleted\"\x97\x01\n" +
+	"\adeleted\x18\x04 \x01(\bR\adeleted\x12\x1d\n" +
+	"\n" +
+	"expires_at\x18\n" +
+	" \x01(\x04R\texpiresAt\x12\x18\n" +
+	"\aexpired\x18\v \x01(\bR\aexpired\"\x97\x01\n" +
 	"\fScanResponse\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12)\n" +
 	"\x05items\x18\x02 \x03(\v2\x13.driftproof.v1.ItemR\x05items\x12&\n" +
@@ -4478,11 +4628,15 @@ const file_api_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"page_token\x18\a \x01(\tR\tpageToken\x12<\n" +
 	"\vconsistency\x18\b \x01(\x0e2\x1a.driftproof.v1.ConsistencyR\vconsistency\x12%\n" +
 	"\x0eallow_follower\x18\t \x01(\bR\rallowFollowerB\x05\n" +
-	"\x03_at\"W\n" +
+	"\x03_at\"\x90\x01\n" +
 	"\aVersion\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
-	"\adeleted\x18\x03 \x01(\bR\adeleted\"\xac\x01\n" +
+	"\adeleted\x18\x03 \x01(\bR\adeleted\x12\x1d\n" +
+	"\n" +
+	"expires_at\x18\n" +
+	" \x01(\x04R\texpiresAt\x12\x18\n" +
+	"\aexpired\x18\v \x01(\bR\aexpired\"\xac\x01\n" +
 	"\x0fHistoryResponse\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12,\n" +
 	"\x05items\x18\x02 \x03(\v2\x16.driftproof.v1.VersionR\x05items\x12&\n" +
@@ -4512,7 +4666,7 @@ const file_api_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\n" +
 	"_max_delayB\x14\n" +
 	"\x12_progress_intervalB\a\n" +
-	"\x05_hold\"\xd1\x01\n" +
+	"\x05_hold\"\x8a\x02\n" +
 	"\x05Event\x12,\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x18.driftproof.v1.EventTypeR\x04type\x12\x1b\n" +
 	"\ttenant_id\x18\x02 \x01(\x04R\btenantId\x12\x10\n" +
@@ -4521,7 +4675,11 @@ const file_api_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\ttimestamp\x18\x05 \x01(\x04R\ttimestamp\x12\x16\n" +
 	"\x06cursor\x18\x06 \x01(\tR\x06cursor\x12\x1f\n" +
 	"\vtenant_name\x18\a \x01(\tR\n" +
-	"tenantName\"=\n" +
+	"tenantName\x12\x1d\n" +
+	"\n" +
+	"expires_at\x18\n" +
+	" \x01(\x04R\texpiresAt\x12\x18\n" +
+	"\aexpired\x18\v \x01(\bR\aexpired\"=\n" +
 	"\rWatchResponse\x12,\n" +
 	"\x06events\x18\x01 \x03(\v2\x14.driftproof.v1.EventR\x06events\"F\n" +
 	"\x16PartitionCursorRequest\x12\x16\n" +

@@ -42,6 +42,11 @@ func (p *Peer) hasRecentClock(now hlc.Reading) bool {
 	return p.hasClock && now.Monotonic-p.HeartbeatAt < estimateLifetime
 }
 
+// EstimateMaxWall returns the highest value that the peer's wall clock can have now, and false if it was not recently measured.
+func (p *Peer) EstimateMaxWall(now hlc.Reading) (time.Duration, bool) {
+	return now.Monotonic + p.clock.High, p.hasRecentClock(now)
+}
+
 // AgreesWithClock reports whether node's clock was recently measured and is within the bound of now.
 func (v *View) AgreesWithClock(node keyspace.NodeID, now hlc.Reading) bool {
 	peer := v.GetPeer(node)

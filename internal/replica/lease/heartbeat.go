@@ -162,7 +162,7 @@ func (t *Table) ReceiveHeartbeat(node keyspace.NodeID, boot BootID, heartbeat *w
 	}
 	peer.hasHeartbeat, peer.HeartbeatAt, peer.heartbeatSentAt = true, now.Monotonic, sentAt
 	peer.DiskFull, peer.DiskExhausted, peer.ClockUnhealthy = heartbeat.DiskFull, heartbeat.DiskExhausted, heartbeat.ClockUnhealthy
-	peer.SyncLatency = time.Duration(heartbeat.SyncLatency)
+	peer.Wall, peer.SyncLatency = time.Duration(heartbeat.Wall), time.Duration(heartbeat.SyncLatency)
 	if heartbeat.DiskSlow {
 		peer.SyncLatency = max(peer.SyncLatency, MaxFastSyncLatency+1)
 	}

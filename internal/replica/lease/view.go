@@ -39,6 +39,8 @@ type Peer struct {
 	DiskFull, DiskExhausted, ClockUnhealthy, IsDraining, IsCatchingUp, IsOverloaded, IsDegraded bool
 	// HeartbeatAt is when the newest heartbeat of Boot arrived, if hasHeartbeat.
 	HeartbeatAt time.Duration
+	// Wall is the peer's wall clock in that heartbeat.
+	Wall time.Duration
 
 	hasHeartbeat bool
 	roundTrip    time.Duration

@@ -110,6 +110,7 @@ func (d *shardData) applyMutation(mutation *wire.Mutation, ceiling uint64, locat
 		return err
 	}
 	d.state.AppliedTimestamp = mutation.Timestamp
+	d.state.HasExpiries = d.state.HasExpiries || mutation.ExpiresAt != 0
 	d.recordGarbage(mutation.Timestamp)
 	batch, shard, tenant := d.host.Batch(), d.state.Shard.ID(), keyspace.TenantID(mutation.TenantId)
 	var request keyspace.RequestID
@@ -128,6 +129,7 @@ func makeVersion(mutation *wire.Mutation) mvcc.Version {
 		Timestamp: hlc.Timestamp(mutation.Timestamp),
 		Deleted:   mutation.Kind == wire.MutationKind_MUTATION_KIND_DELETE,
 		Value:     mutation.Value,
+		ExpiresAt: hlc.Timestamp(mutation.ExpiresAt),
 	}
 }
 

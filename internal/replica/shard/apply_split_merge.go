@@ -42,6 +42,8 @@ func (r *Replica) applySplitMerge(step *wire.SplitMerge) {
 		// safeguard: S2-merge-resets-cache
 		l.evaluator.cacheOwner = r.host.Cache().newOwner()
 		l.groups = groupLimiter{}
+		// safeguard: E3-merge-resets-schedule
+		l.closeExpirer()
 		// safeguard: S2-merge-carries-retries
 		l.evaluator.retryHighWater = l.HighWater // The absorbed shard may have taken retries.
 	}
@@ -57,6 +59,8 @@ func (d *shardData) applySplit(created *wire.Descriptor) {
 	right.State.MemberRuns, right.State.LargeGroups = d.state.MemberRuns, selectGroupSizes(d.state.LargeGroups, created.Span())
 	// safeguard: S1-split-carries-holds
 	right.State.SafePointVersion, right.Holds = d.state.SafePointVersion, d.holds.SelectSpan(created.Span())
+	// safeguard: E3-split-carries-flag
+	right.State.HasExpiries = d.state.HasExpiries
 	right.Lineages = d.makeSplitLineages()
 	batch.PutLineages(created.ID(), right.Lineages)
 	batch.PutState(right.State)
@@ -75,6 +79,8 @@ func (d *shardData) absorb(leftSpan keyspace.Span, right *wire.ShardState, right
 	lowerWatermark, previousHolds := min(d.state.Watermark, right.Watermark), mvcc.MakeHolds(slices.Concat(d.holds, rightHolds))
 	d.replaceHolds(rightHolds, leftSpan)
 	d.state.SafePointVersion = max(d.state.SafePointVersion, right.SafePointVersion)
+	// safeguard: E3-merge-carries-flag
+	d.state.HasExpiries = d.state.HasExpiries || right.HasExpiries
 	// safeguard: S2-merge-carries-watermark
 	d.state.Watermark = max(d.state.Watermark, right.Watermark)
 	d.view.watermark.Store(d.state.Watermark)

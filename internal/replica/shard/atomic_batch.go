@@ -29,7 +29,9 @@ func (e *evaluator) evaluateSteps(call *Call, p *proposal, timestamp hlc.Timesta
 	}
 	for _, step := range call.Request.Steps {
 		if step.Operation != wire.Operation_OPERATION_GET {
-			e.pending.addStep(p, newPendingWrite(step.Operation, call.tenant(), step.Key, step.Value, timestamp))
+			write := newPendingWrite(step.Operation, call.tenant(), step.Key, step.Value, timestamp)
+			write.mutation.ExpiresAt = e.computeExpiry(step.Expiry, timestamp)
+			e.pending.addStep(p, write)
 		}
 	}
 	return &wire.Response{Timestamp: uint64(timestamp)}, nil
@@ -129,6 +131,7 @@ func hashSteps(steps []*wire.TransactionStep, includesConditions bool) (sum uint
 		} else if step.Operation == wire.Operation_OPERATION_GET {
 			continue
 		}
+		fields = appendExpiry(fields, step.Expiry)
 		sum += xxhash.Sum64(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(fields, xxhash.Sum64(step.Key)), xxhash.Sum64(step.Value)))
 	}
 	return sum

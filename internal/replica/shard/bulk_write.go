@@ -40,7 +40,7 @@ func (r *Replica) evaluateBulkWrite(call *Call, p *proposal, timestamp hlc.Times
 				break
 			}
 			write := newPendingWrite(step.Operation, tenant, step.Key, step.Value, timestamp)
-			write.mutation.RequestId = request.RequestId
+			write.mutation.RequestId, write.mutation.ExpiresAt = request.RequestId, r.computeExpiry(step.Expiry, timestamp)
 			l.addStep(p, write)
 			l.groups.recordGrowth(growth)
 		}

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 	"sync"
 
@@ -21,6 +22,7 @@ type Cache struct {
 	log             cacheLog
 	lastOwner       cacheOwner
 	lastReservation cacheReservation
+	valueBuffer     []byte
 
 	// fillMutex guards fills, the only field that other tasks use.
 	fillMutex sync.Mutex
@@ -67,7 +69,22 @@ func (c *Cache) findVersion(owner cacheOwner, tenant keyspace.TenantID, key []by
 	if entry.reservation != 0 || entry.timestamp > at {
 		return mvcc.Version{}, false
 	}
-	return mvcc.Version{Timestamp: entry.timestamp, Deleted: entry.isDeleted, Value: value}, true
+	version := mvcc.Version{Timestamp: entry.timestamp, Deleted: entry.isDeleted, Value: value}
+	if entry.hasExpiry {
+		valueBytes := len(value) - 8
+		version.Value, version.ExpiresAt = value[:valueBytes], hlc.Timestamp(binary.BigEndian.Uint64(value[valueBytes:]))
+	}
+	return version, true
+}
+
+// storeVersion is cacheLog.storeEntry with the fields of version.
+func (c *Cache) storeVersion(previous *cacheEntry, entry cacheEntry, key []byte, version mvcc.Version) {
+	entry.reservation, entry.timestamp, entry.isDeleted, entry.hasExpiry = 0, version.Timestamp, version.Deleted, version.ExpiresAt != 0
+	if entry.hasExpiry {
+		c.valueBuffer = binary.BigEndian.AppendUint64(append(c.valueBuffer[:0], version.Value...), uint64(version.ExpiresAt))
+		version.Value = c.valueBuffer
+	}
+	c.log.storeEntry(previous, entry, key, version.Value)
 }
 
 // reserve returns the argument for fill, or 0 if the key has a cached version.
@@ -88,8 +105,7 @@ func (c *Cache) put(owner cacheOwner, keyHash uint64, tenant keyspace.TenantID, 
 		c.log.recordUse(previous)
 	}
 	if len(written.Value) <= maxCachedValueBytes {
-		entry := cacheEntry{owner: owner, keyHash: keyHash, tenant: tenant, timestamp: written.Timestamp, isDeleted: written.Deleted}
-		c.log.storeEntry(previous, entry, key, written.Value)
+		c.storeVersion(previous, cacheEntry{owner: owner, keyHash: keyHash, tenant: tenant}, key, written)
 	} else if previous != nil {
 		c.log.removeEntry(previous)
 	}
@@ -114,9 +130,7 @@ func (c *Cache) applyFills() {
 	c.fillMutex.Unlock()
 	for _, fill := range fills {
 		if reserved, key, _ := c.log.findEntry(fill.keyHash); reserved != nil && reserved.reservation == fill.reservation {
-			entry := *reserved
-			entry.reservation, entry.timestamp, entry.isDeleted = 0, fill.version.Timestamp, fill.version.Deleted
-			c.log.storeEntry(reserved, entry, key, fill.version.Value)
+			c.storeVersion(reserved, *reserved, key, fill.version)
 		}
 	}
 	c.spareFills = slices.Delete(fills, 0, len(fills))

@@ -30,6 +30,8 @@ type cacheEntry struct {
 	offset, keyBytes, valueBytes int32
 	credit                       int32
 	isDeleted                    bool
+	// hasExpiry is set if the stored value ends with the version's expiry.
+	hasExpiry bool
 }
 
 func (e *cacheEntry) countBytes() int32 { return entryOverheadBytes + e.keyBytes + e.valueBytes }

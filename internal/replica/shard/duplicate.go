@@ -33,7 +33,7 @@ func (e *evaluator) answerDuplicate(call *Call) (*wire.Response, error) {
 		// safeguard: T11-reused-key
 	case !isRepeat:
 		response = wire.Refusef(wire.Code_CODE_INVALID_ARGUMENT,
-			"the idempotency key was already used on this key at timestamp %s, for another operation, value or condition; each write needs its own",
+			"the idempotency key was already used on this key at timestamp %s, for another operation, value, expiry or condition; each write needs its own",
 			record.Timestamp)
 	case record.ConditionFailed:
 		response = wire.Refusef(wire.Code_CODE_CONDITION_FAILED,
@@ -68,7 +68,7 @@ func makeRetryRecord(mutation *wire.Mutation) mvcc.RetryRecord {
 }
 
 // hasSameContent reports whether the result in record, which is above the watermark, is true of call.
-// After a failure that needs the same write. After a success it needs the same operation and value, and a condition that held.
+// After a failure that needs the same write. After a success it needs the same operation and value, an expiry that satisfies it, and a condition that held.
 func (e *evaluator) hasSameContent(call *Call, record mvcc.RetryRecord) (bool, error) {
 	request := call.Request
 	if record.ConditionFailed {
@@ -81,7 +81,7 @@ func (e *evaluator) hasSameContent(call *Call, record mvcc.RetryRecord) (bool, e
 	if request.Operation == wire.Operation_OPERATION_DELETE {
 		return !isPut, err
 	}
-	return isPut && bytes.Equal(version.Value, request.Value), err
+	return isPut && bytes.Equal(version.Value, request.Value) && satisfiesExpiry(version, request.Expiry), err
 }
 
 // hasConditionHeld evaluates a condition as a write at writtenAt did. writtenAt is above the watermark, so the state before it is readable.
@@ -93,8 +93,24 @@ func (e *evaluator) hasConditionHeld(tenant keyspace.TenantID, key []byte, condi
 	return err == nil && evaluateCondition(condition, expected, version) == nil, err
 }
 
-// hashContent returns a nonzero hash of a write's operation, condition and value. It is stored, so it must not change.
+// hashContent returns a nonzero hash of a write's operation, condition, expiry and value. It is stored, so it must not change.
 func hashContent(request *wire.Request) uint64 {
 	fields := binary.BigEndian.AppendUint64([]byte{byte(request.Operation), byte(request.Condition)}, request.ExpectedTimestamp)
-	return max(xxhash.Sum64(binary.BigEndian.AppendUint64(fields, xxhash.Sum64(request.Value))), 1)
+	return max(xxhash.Sum64(binary.BigEndian.AppendUint64(appendExpiry(fields, request.Expiry), xxhash.Sum64(request.Value))), 1)
+}
+
+// appendExpiry appends nothing for nil, so the hashes of earlier builds remain valid.
+func appendExpiry(fields []byte, expiry *wire.Expiry) []byte {
+	if expiry == nil {
+		return fields
+	}
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(fields, expiry.TtlMs), expiry.Timestamp)
+}
+
+// satisfiesExpiry reports whether a put with expiry could have stored version. The start of a TTL is not stored, so a longer one satisfies it.
+func satisfiesExpiry(version mvcc.Version, expiry *wire.Expiry) bool {
+	if expiry.GetTtlMs() != 0 {
+		return version.ExpiresAt.Sub(version.Timestamp) >= expiry.GetTTL()
+	}
+	return uint64(version.ExpiresAt) == expiry.GetTimestamp()
 }

@@ -27,6 +27,8 @@ type Read struct {
 	reservation cacheReservation
 	// measurement, if set, replaces a scan.
 	measurement *groupMeasurement
+	// expiryScan, if set, replaces a scan.
+	expiryScan *expiryScan
 	// DeferLarge, if set, receives a get whose value exceeds mvcc.LargeValueBytes, and executes it later.
 	DeferLarge func(Read)
 }
@@ -72,6 +74,9 @@ func (read Read) fetch(reader *mvcc.Reader) (response *wire.Response, err error)
 	case wire.Operation_OPERATION_SCAN:
 		if read.measurement != nil {
 			return response, read.measurement.measureSizes(reader)
+		}
+		if read.expiryScan != nil {
+			return response, read.expiryScan.fetchPage(reader)
 		}
 		return read.fetchScanPage(reader)
 	case wire.Operation_OPERATION_READ_TIMESTAMP:
@@ -171,7 +176,7 @@ func (read Read) describeVersion(version mvcc.Version) *wire.Response {
 	if version.Deleted {
 		response.Code, response.Message = wire.Code_CODE_KEY_NOT_FOUND, "the key has no value at timestamp "+read.Timestamp.String()
 	} else {
-		response.Value, response.VersionTimestamp = version.Value, uint64(version.Timestamp)
+		response.Value, response.VersionTimestamp, response.ExpiresAt = version.Value, uint64(version.Timestamp), uint64(version.ExpiresAt)
 	}
 	return response
 }

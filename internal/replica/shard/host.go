@@ -87,6 +87,8 @@ type Config struct {
 	BootID uint64
 	// PollMemory is for the node's waiting polls and recent changes.
 	PollMemory *admission.Queue
+
+	expiryBudget expiryBudget
 }
 
 // Call is one request on its way through a replica.
@@ -106,6 +108,8 @@ type Call struct {
 	isFinished bool
 	// poll is nil unless the call is a poll that has waited, or that reads the engine.
 	poll *poll
+	// expiries is nil unless the leader has made the call, to delete these keys.
+	expiries *expiryBatch
 	// confirmation, if not nil, must pass the response. It holds heldResponse in a list.
 	confirmation *Confirmation
 	heldResponse *wire.Response

@@ -57,6 +57,8 @@ func (d *shardData) checkMutation(mutation *wire.Mutation, ceiling uint64) error
 		// safeguard: apply-timestamp-order, ceiling-check
 	case !isOrdered || mutation.Timestamp > ceiling:
 		return fmt.Errorf("timestamp %d is not above the applied stamp %d and at most the ceiling %d", mutation.Timestamp, appliedTimestamp, ceiling)
+	case mutation.Kind == wire.MutationKind_MUTATION_KIND_DELETE && mutation.Timestamp < mutation.ExpiresAt:
+		return fmt.Errorf("the tombstone at timestamp %d precedes its expiry %d (E1)", mutation.Timestamp, mutation.ExpiresAt)
 		// safeguard: apply-span
 	case !d.view.Span.Contains(tenant, mutation.Key):
 		return fmt.Errorf("the write at timestamp %d is outside the shard's span (S1)", mutation.Timestamp)

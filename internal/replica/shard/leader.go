@@ -25,6 +25,8 @@ type leadership struct {
 	writeHolds writeHolds
 	// polls is nil unless the shard has been polled recently.
 	polls *pollSet
+	// expirer is nil unless the shard has expiries, and before the first tick.
+	expirer *expirer
 	pipeline
 	readQueue
 }
@@ -49,6 +51,7 @@ func (r *Replica) endLeadership(successor keyspace.NodeID) {
 	l := r.leader
 	r.leader = nil
 	l.closePolls()
+	l.closeExpirer()
 	route := r.makeRoute()
 	route.LeaderNodeId = cmp.Or(route.LeaderNodeId, uint64(successor))
 	for _, proposal := range l.proposals {
@@ -95,6 +98,7 @@ func (r *Replica) tickLeader() {
 		l.descriptorChanger.continueMembershipChange()
 		r.decideMerge()
 		r.measureGroups()
+		r.tickExpirer()
 		l.descriptorChanger.transferLeadershipIfNeighbourIsMissing()
 		r.transferLeadershipIfOutcomeIsLate()
 	default:

@@ -150,6 +150,9 @@ func (r *Replica) finishProposals() {
 			if mutation := &write.mutation; mutation.StoresVersion() {
 				r.host.Cache().put(l.evaluator.cacheOwner, write.keyHash, keyspace.TenantID(mutation.TenantId), mutation.Key, makeVersion(mutation))
 			}
+			if write.mutation.ExpiresAt != 0 {
+				r.scheduleExpiry(&write.mutation)
+			}
 			if l.newestWrites[write.keyHash] == write {
 				delete(l.newestWrites, write.keyHash)
 			}

@@ -41,7 +41,7 @@ func (c *recentChanges) add(mutation *wire.Mutation) {
 	timestamp := hlc.Timestamp(mutation.Timestamp)
 	item := &wire.Item{
 		TenantId: mutation.TenantId, Key: mutation.Key, Value: mutation.Value, Timestamp: mutation.Timestamp,
-		Deleted: mutation.Kind == wire.MutationKind_MUTATION_KIND_DELETE,
+		Deleted: mutation.Kind == wire.MutationKind_MUTATION_KIND_DELETE, ExpiresAt: mutation.ExpiresAt,
 	}
 	byteCount := item.MeasureMemory()
 	if byteCount > wire.MaxPollBytes { // No poll could return it from here.
@@ -98,7 +98,7 @@ func (c *recentChanges) list(span keyspace.Span, since, until hlc.Timestamp, max
 	for stepCount, item := range c.items[c.countThrough(since):c.countThrough(until)] {
 		isMatch := span.Contains(keyspace.TenantID(item.TenantId), item.Key)
 		if isMatch && isKeysOnly {
-			item = &wire.Item{TenantId: item.TenantId, Key: item.Key, Timestamp: item.Timestamp, Deleted: item.Deleted}
+			item = &wire.Item{TenantId: item.TenantId, Key: item.Key, Timestamp: item.Timestamp, Deleted: item.Deleted, ExpiresAt: item.ExpiresAt}
 		}
 		if isMatch {
 			maxBytes -= item.MeasureMemory()

@@ -82,7 +82,7 @@ func (r *Replica) IsUrgent() bool {
 }
 
 func (r *Replica) hasDeadlines() bool {
-	return r.state.Merge != nil || len(r.parked) > 0 || (r.leader != nil && r.leader.hasCalls())
+	return r.state.Merge != nil || len(r.parked) > 0 || (r.leader != nil && (r.leader.hasCalls() || r.isExpiryNear()))
 }
 
 // HasWork reports whether another cycle would make progress without further input.

@@ -87,6 +87,9 @@ func (r *Replica) evaluate(call *Call, p *proposal, spaceCode wire.Code) error {
 	if !ok {
 		return nil
 	}
+	if call.expiries != nil {
+		return r.evaluateExpiries(call, p, timestamp)
+	}
 	switch request.Operation {
 	case wire.Operation_OPERATION_TRANSACTION:
 		return l.evaluator.evaluateTransaction(call, p, timestamp)
@@ -160,7 +163,7 @@ func (r *Replica) evaluateMutations(call *Call, p *proposal, timestamp hlc.Times
 	write.mutation.RequestId, write.mutation.RecordRetry = request.RequestId, !request.IsFirstAttempt
 	response := refusal
 	if refusal == nil {
-		response = &wire.Response{}
+		response, write.mutation.ExpiresAt = &wire.Response{}, r.computeExpiry(request.Expiry, timestamp)
 	} else {
 		// Recording a retry's refusal keeps a delayed earlier attempt from succeeding afterwards.
 		write.mutation.Kind, write.mutation.Value = wire.MutationKind_MUTATION_KIND_REJECTED, nil

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/driftproof/driftproof/internal/base/clusterversion"
 	"github.com/driftproof/driftproof/internal/base/hlc"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/replica/consensus"
@@ -113,6 +114,8 @@ func (s *Store) ReplaceSurvivor(survivor *wire.Descriptor, replacement *wire.Reb
 	var states []*wire.ShardState
 	for _, rebuilt := range replacement.Shards {
 		state := consensus.NewState(rebuilt.Shard)
+		// safeguard: E3-rebuild-sets-flag
+		state.HasExpiries = s.config.VersionGate().Required >= clusterversion.Extended
 		// safeguard: S8-watermark
 		state.AppliedTimestamp, state.Watermark = replacement.Floor, replacement.Floor
 		for _, fence := range rebuilt.Fences {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/admission"
+	"github.com/driftproof/driftproof/internal/base/clusterversion"
 	"github.com/driftproof/driftproof/internal/base/hlc"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/replica/shard"
@@ -43,6 +44,10 @@ func (s *Store) admitCall(call *shard.Call, reading hlc.Reading, respond func(*w
 	request := call.Request
 	if err := validateRequest(request); err != nil {
 		return false, wire.ErrorResponse(err)
+	}
+	// The sender has seen the activation on another node, or has not asked.
+	if request.HasExpiry() && !s.config.VersionGate.IsActive(clusterversion.Extended) {
+		return false, wire.Refusef(wire.Code_CODE_UNAVAILABLE, "an expiry needs cluster version %d, which is not active on node %d", clusterversion.Extended, s.config.Node)
 	}
 	if s.isWorkerStalled(request, reading) { // Unlike CODE_OVERLOADED, this sends the caller to another replica.
 		return false, wire.Refusef(wire.Code_CODE_UNAVAILABLE, "the node's worker for shard %d has stalled for over %v", request.ShardId, workerStallTimeout)

@@ -49,6 +49,9 @@ func validateRequest(request *wire.Request) error {
 	if isPoll := request.Operation == wire.Operation_OPERATION_POLL; !isPoll && (request.Poll != nil || (request.Evidence != nil && request.Operation != wire.Operation_OPERATION_SCAN)) {
 		return wire.InvalidArgumentf("%s takes neither poll nor evidence", request.Operation)
 	}
+	if err := wire.ValidateExpiries(request); err != nil {
+		return err
+	}
 	isCatalog := request.TenantId == uint64(keyspace.CatalogTenant)
 	switch request.Operation {
 	case wire.Operation_OPERATION_PUT, wire.Operation_OPERATION_DELETE, wire.Operation_OPERATION_ATOMIC_BATCH, wire.Operation_OPERATION_BULK_WRITE:

@@ -108,12 +108,14 @@ type Item struct {
 	Value     []byte        `json:"value,omitzero"`
 	Timestamp hlc.Timestamp `json:"timestamp"`
 	// IsDeleted is set only in a scan of changes.
-	IsDeleted bool `json:"deleted,omitempty"`
+	IsDeleted bool          `json:"deleted,omitempty"`
+	ExpiresAt hlc.Timestamp `json:"expires_at,omitempty"`
+	IsExpired bool          `json:"expired,omitempty"`
 }
 
 // NewItem converts item.
 func NewItem(item kvclient.Item) Item {
-	return Item{Key: item.Key, Value: replaceNil(item.Value), Timestamp: item.Timestamp, IsDeleted: item.IsDeleted}
+	return Item{Key: item.Key, Value: replaceNil(item.Value), Timestamp: item.Timestamp, IsDeleted: item.IsDeleted, ExpiresAt: item.ExpiresAt, IsExpired: item.IsExpired}
 }
 
 // ScanItem names its encoding. It would otherwise be a valid record for import, in which key and value are text.
@@ -155,7 +157,7 @@ type MultiGet struct {
 func NewMultiGet(keys [][]byte, results []kvclient.Result) MultiGet {
 	document := MultiGet{Timestamp: results[0].Timestamp, Results: make([]GetResult, len(results))}
 	for index, result := range results {
-		item := kvclient.Item{Key: keys[index], Value: result.Value, Timestamp: result.Version}
+		item := kvclient.Item{Key: keys[index], Value: result.Value, Timestamp: result.Version, ExpiresAt: result.ExpiresAt}
 		document.Results[index] = GetResult{Item: NewItem(item), Found: result.Found}
 	}
 	return document
@@ -166,11 +168,13 @@ type Version struct {
 	Timestamp hlc.Timestamp `json:"timestamp"`
 	Value     []byte        `json:"value"`
 	IsDeleted bool          `json:"deleted"`
+	ExpiresAt hlc.Timestamp `json:"expires_at,omitempty"`
+	IsExpired bool          `json:"expired,omitempty"`
 }
 
 // NewVersion converts item.
 func NewVersion(item kvclient.Item) Version {
-	return Version{Timestamp: item.Timestamp, Value: replaceNil(item.Value), IsDeleted: item.IsDeleted}
+	return Version{Timestamp: item.Timestamp, Value: replaceNil(item.Value), IsDeleted: item.IsDeleted, ExpiresAt: item.ExpiresAt, IsExpired: item.IsExpired}
 }
 
 // Page is one page of a scan or of a history.

@@ -37,5 +37,11 @@ func AppendEvent(line []byte, event *kvclient.Event, isKeysOnly bool) []byte {
 	if event.Cursor != "" {
 		line = append(append(line, `","cursor":"`...), event.Cursor...)
 	}
+	if event.ExpiresAt != 0 {
+		line = strconv.AppendUint(append(line, `","expires_at":"`...), uint64(event.ExpiresAt), 10)
+	}
+	if event.IsExpired {
+		return append(line, `","expired":true}`+"\n"...)
+	}
 	return append(line, "\"}\n"...)
 }

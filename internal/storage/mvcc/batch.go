@@ -19,6 +19,8 @@ type Version struct {
 	Timestamp hlc.Timestamp
 	Deleted   bool
 	Value     []byte
+	// ExpiresAt is the expiry of a value, or the one that has caused a deletion. It is 0 without one, and no read compares it with a time (E1).
+	ExpiresAt hlc.Timestamp
 }
 
 // RetryRecord is the result of a write, kept for its later attempts (T11).
@@ -85,7 +87,7 @@ func (b *Batch) PutVersion(shard keyspace.ShardID, tenant keyspace.TenantID, key
 // PutLoggedVersion is PutVersion for a value that the Raft log may hold at location. A large one is then not copied.
 func (b *Batch) PutLoggedVersion(shard keyspace.ShardID, tenant keyspace.TenantID, key []byte, version Version, request keyspace.RequestID, location valuefile.Location) {
 	prefix := appendPrefix(b.key[:0], tagVersion, tenant, key)
-	entry := suffix{timestamp: version.Timestamp, kind: kindValue, request: request}
+	entry := suffix{timestamp: version.Timestamp, kind: kindValue, request: request, expiresAt: version.ExpiresAt}
 	if version.Deleted {
 		// The sweep of a tombstone always seeks, to find all older versions (G3).
 		entry.kind = kindDeleted

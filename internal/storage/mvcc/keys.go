@@ -14,7 +14,7 @@ import (
 
 // Stored keys order bytewise. Each is a prefix, which bloom filters index, and an optional suffix:
 //
-//	version       'v' tenant escaped(key) 00 00              | ^timestamp kind [request] [value length] length
+//	version       'v' tenant escaped(key) 00 00              | ^timestamp kind [request] [expiry] [value length] length
 //	retry record  'r' tenant escaped(key) 00 00 request 00   | ^timestamp kind length
 //	garbage index 'g' shard sequence 00
 //	held index    'h' shard timestamp, prefix of a version
@@ -63,6 +63,8 @@ const (
 	longSuffixBytes  = shortSuffixBytes + requestBytes
 	// valueLengthBytes is what a separated value adds to either suffix.
 	valueLengthBytes = 4
+	// expiryBytes is what an expiry adds. The optional fields have different powers of two as lengths, so their total identifies them.
+	expiryBytes = 8
 	// contentHashBytes is the length of a retry record's value, unless that is empty.
 	contentHashBytes = 8
 	// userKeyOffset is where the escaped user key starts in a version or retry record.
@@ -157,6 +159,8 @@ type suffix struct {
 	timestamp hlc.Timestamp
 	kind      entryKind
 	request   keyspace.RequestID
+	// expiresAt is Version.ExpiresAt.
+	expiresAt hlc.Timestamp
 	// separatedBytes is the length of a separated value, and otherwise 0.
 	separatedBytes uint32
 }
@@ -165,6 +169,9 @@ func (s suffix) appendTo(prefix []byte) []byte {
 	key := append(binary.BigEndian.AppendUint64(prefix, ^uint64(s.timestamp)), byte(s.kind))
 	if s.request != (keyspace.RequestID{}) {
 		key = append(key, s.request[:]...)
+	}
+	if s.expiresAt != 0 {
+		key = binary.BigEndian.AppendUint64(key, uint64(s.expiresAt))
 	}
 	if s.separatedBytes > 0 {
 		key[len(prefix)+8] = byte(kindSeparated)
@@ -181,10 +188,19 @@ func getSeparatedBytes(key []byte) uint32 {
 	return binary.BigEndian.Uint32(key[len(key)-1-valueLengthBytes:])
 }
 
+// decodeExpiry returns suffix.expiresAt of any stored key.
+func decodeExpiry(key []byte) hlc.Timestamp {
+	optionalBytes := int(key[len(key)-1]) - shortSuffixBytes
+	if optionalBytes <= 0 || optionalBytes&expiryBytes == 0 {
+		return 0
+	}
+	return hlc.Timestamp(binary.BigEndian.Uint64(key[len(key)-1-optionalBytes&valueLengthBytes-expiryBytes:]))
+}
+
 // decodeSuffix requires a key that passes validateEntryKey.
 func decodeSuffix(key []byte) suffix {
 	encoded := key[splitKey(key):]
-	decoded := suffix{timestamp: hlc.Timestamp(^binary.BigEndian.Uint64(encoded)), kind: entryKind(encoded[8])}
+	decoded := suffix{timestamp: hlc.Timestamp(^binary.BigEndian.Uint64(encoded)), kind: entryKind(encoded[8]), expiresAt: decodeExpiry(key)}
 	if decoded.kind == kindSeparated {
 		decoded.kind, decoded.separatedBytes = kindValue, getSeparatedBytes(key)
 	}
@@ -216,6 +232,9 @@ func validateEntryKey(key []byte) error {
 	isSeparated := getSeparatedBytes(key) > 0
 	if isSeparated {
 		suffixBytes -= valueLengthBytes
+	}
+	if isValidPrefix(prefix) && key[0] == tagVersion && decodeExpiry(key) != 0 {
+		suffixBytes -= expiryBytes
 	}
 	if isValidPrefix(prefix) && (suffixBytes == shortSuffixBytes || suffixBytes == longSuffixBytes) {
 		switch kind := entryKind(key[len(prefix)+8]); {

@@ -106,7 +106,7 @@ func (e *Engine) makePebbleOptions() *pebble.Options {
 		LBaseMaxBytes:               4 * memtableBytes,
 		L0StopWritesThreshold:       100,
 		MaxOpenFiles:                e.options.MaxOpenFiles - e.options.getOpenValueFileCount(),
-		BlockPropertyCollectors:     []func() pebble.BlockPropertyCollector{newSizeCollector, newTimestampCollector},
+		BlockPropertyCollectors:     []func() pebble.BlockPropertyCollector{newSizeCollector, newTimestampCollector, newExpiryCollector},
 		CompactionConcurrencyRange:  e.compactor.getConcurrency,
 		Logger:                      pebbleLogger{e},
 		EventListener: &pebble.EventListener{

@@ -15,7 +15,7 @@ import (
 
 // predecessor describes the value that a write has overwritten, so that a sweep can delete it without a seek.
 type predecessor struct {
-	// timestamp is 0 if the previous version is unknown or a tombstone.
+	// timestamp is 0 if the previous version is unknown, a tombstone or has an expiry.
 	timestamp hlc.Timestamp
 	request   keyspace.RequestID
 	// valueBytes is the value's length, plus separatedFlag if it is separated.
@@ -25,6 +25,10 @@ type predecessor struct {
 const separatedFlag = 1 << 31
 
 func makePredecessor(entry suffix, valueBytes int) predecessor {
+	// safeguard: E1-sweep-of-expiring-version
+	if entry.expiresAt != 0 { // describeEntry could not reconstruct its key.
+		return predecessor{}
+	}
 	p := predecessor{entry.timestamp, entry.request, uint32(valueBytes)}
 	if entry.separatedBytes > 0 {
 		p.valueBytes += separatedFlag

@@ -130,14 +130,14 @@ func (r *Reader) GetBounded(tenant keyspace.TenantID, key []byte, at hlc.Timesta
 	}
 	if maxValueBytes > 0 {
 		if length := getValueLength(r.iterator); length > maxValueBytes {
-			return Version{Timestamp: entry.timestamp}, length, true, nil
+			return Version{Timestamp: entry.timestamp, ExpiresAt: entry.expiresAt}, length, true, nil
 		}
 	}
 	value, err := r.copyValue()
 	if err != nil {
 		return Version{}, 0, false, err
 	}
-	return Version{Timestamp: entry.timestamp, Value: value}, 0, true, nil
+	return Version{Timestamp: entry.timestamp, Value: value, ExpiresAt: entry.expiresAt}, 0, true, nil
 }
 
 // HasVersionBetween reports whether key has a version or a tombstone above since, and at or below at.
@@ -237,6 +237,7 @@ func (p *page) isFull() bool { return len(p.items) >= p.limit || p.byteCount >= 
 
 // addItem takes an item with what Pebble stores for entry, or without a value. The page is complete after completeReads.
 func (r *Reader) addItem(p *page, item *wire.Item, entry suffix) error {
+	item.ExpiresAt = uint64(entry.expiresAt)
 	p.items = append(p.items, item)
 	if entry.separatedBytes == 0 || len(item.Value) == 0 {
 		p.byteCount += len(item.Key) + len(item.Value)

@@ -80,7 +80,7 @@ func (r *Reader) scanValues(span keyspace.Span, options ScanOptions) (items []*w
 	return result.items, resumeUserKey, nil
 }
 
-// Checksum hashes the tenants, keys, timestamps and values that span shows at timestamp at.
+// Checksum hashes the tenants, keys, timestamps, expiries and values that span shows at timestamp at.
 // The checksums of adjacent spans add up to that of their union.
 func (r *Reader) Checksum(span keyspace.Span, at hlc.Timestamp) (checksum, itemCount uint64, err error) {
 	digest := xxhash.New()
@@ -94,6 +94,9 @@ func (r *Reader) Checksum(span keyspace.Span, at hlc.Timestamp) (checksum, itemC
 	}
 	_, err = r.visitValues(span, at, nil, false, func(prefix []byte, entry suffix, stored []byte) error {
 		header = binary.BigEndian.AppendUint64(append(header[:0], prefix...), uint64(entry.timestamp))
+		if entry.expiresAt != 0 {
+			header = binary.BigEndian.AppendUint64(header, uint64(entry.expiresAt))
+		}
 		if entry.separatedBytes > 0 {
 			header := bytes.Clone(header)
 			return r.deferRead(stored, func(value []byte) { addValue(header, value) })

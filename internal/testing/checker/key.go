@@ -25,6 +25,8 @@ type write struct {
 	lastReadAt hlc.Timestamp
 	// isInferred marks a tombstone that only a history page shows. Record is then one of the deletes that could have written it.
 	isInferred bool
+	// expiredPut is set if the write stands for the expiry of that put.
+	expiredPut *write
 	// refusedRepeats holds the conditional calls of this write that got invalid_argument.
 	refusedRepeats []*history.Record
 }

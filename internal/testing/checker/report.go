@@ -20,7 +20,7 @@ const (
 	// ExactReads means that a read at T shows exactly the writes at or below T, or is refused below the watermark.
 	// A watch delivers each of them once and in order before it resolves T.
 	ExactReads
-	// Cleanup means that cleanup and tenant deletion remove nothing that a permitted read could see.
+	// Cleanup means that cleanup and tenant deletion remove nothing that a permitted read could see, and that no key expires early or returns.
 	Cleanup
 	// ClockBound means that no timestamp is further from real time than the bound.
 	ClockBound

@@ -114,6 +114,7 @@ func (t *tenant) indexKeys() (hasUnknownWrites bool) {
 	t.keys = listValuesByKey(t.keysByName)
 	for _, k := range t.keys {
 		k.mergeAttempts(&t.results)
+		k.addExpiries(t.options)
 		k.classifyWrites()
 		t.hasUnknownDeletes = t.hasUnknownDeletes || len(k.unknownDeletes) > 0
 		hasUnknownWrites = hasUnknownWrites || len(k.unknownPuts) > 0

@@ -43,9 +43,11 @@ func (t *tenant) matchUnknownDeletes(k *key) {
 	}
 	for _, d := range demands {
 		clear(isVisited)
-		if !assign(d) {
+		isExplained := assign(d)
+		if !isExplained {
 			d.report()
 		}
+		t.checkExpiry(k, d, isExplained)
 	}
 }
 
@@ -62,6 +64,10 @@ func (t *tenant) listDemands(k *key) []*demand {
 		case w.absence == nil:
 		case w.lastReadAt >= w.absence.timestamp || w.appliedAt == w.absence.timestamp:
 			t.reportWrongVersion(k, w.absence.observer, w) // No timestamp is left for a tombstone.
+			if w.HasExpiry() {
+				t.results.violate(Cleanup, fmt.Sprintf("version %d of key %q returned after it was absent at timestamp %d", w.appliedAt, k.name, w.absence.timestamp),
+					w.absence.observer.record, w.lastRead)
+			}
 		default:
 			demands = append(demands, &demand{w, w.absence.timestamp, w.absence.completed, func() { t.reportWrongVersion(k, w.absence.observer, w) }})
 		}
@@ -74,6 +80,9 @@ func (t *tenant) canSatisfy(k *key, candidate *write, d *demand) bool {
 	lowest := max(candidate.After, k.completions.findHighestBefore(candidate.Invoked, t.options).timestamp)
 	if lowest >= d.highest || t.options.precedes(d.completed, candidate.Invoked) {
 		return false
+	}
+	if put := candidate.expiredPut; put != nil {
+		return put == d.previous || put.appliedAt == 0
 	}
 	if candidate.Condition != wire.Condition_CONDITION_MATCH {
 		return true

@@ -11,10 +11,10 @@ import (
 // The first block is the Header as JSON. Each later one holds whole entries, and an empty one ends the file.
 // An entry is a call ID and a record. A call's first entry has no return time and its second
 // replaces the first. A call ID of zero marks a record with only one entry.
-// Version 1 has only the first of a Detail's flags, and no ValueBytes.
+// Version 1 has only the first of a Detail's flags, and no ValueBytes. Version 3 adds the expiry.
 const (
 	magic            = "driftproof-history\n"
-	formatVersion    = 2
+	formatVersion    = 3
 	blockHeaderBytes = 8
 	maxBlockBytes    = 256 << 20
 	minItemBytes     = 4
@@ -24,11 +24,12 @@ var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
 // codec encodes to data or decodes from it, so that one function defines the layout for both directions.
 type codec struct {
-	data       []byte
-	origin     Time
-	base       hlc.Timestamp // origin.Timestamp()
-	isDecoding bool
-	isVersion1 bool
+	data          []byte
+	origin        Time
+	base          hlc.Timestamp // origin.Timestamp()
+	isDecoding    bool
+	isVersion1    bool
+	lacksExpiries bool
 	// isMalformed is set by the first decoding error. Later fields decode as zero.
 	isMalformed bool
 	// interned makes equal decoded strings share their bytes.
@@ -52,6 +53,10 @@ func (c *codec) codeRecord(r *Record) {
 		codeInteger(c, &r.IdempotencyID)
 		if !c.isVersion1 {
 			codeInteger(c, &r.ValueBytes)
+		}
+		if !c.lacksExpiries {
+			codeInteger(c, &r.TimeToLive)
+			codeDelta(c, &r.ExpiresAt, c.base)
 		}
 		if r.Tenant.HasGroups() { // No file of version 1 has such a tenant.
 			codeInteger(c, &r.BatchID)

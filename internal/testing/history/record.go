@@ -16,7 +16,7 @@ import (
 type Kind uint8
 
 const (
-	// KindPut is Tenant, Shard, Key, Digest, ValueBytes, Condition, Expected, IdempotencyID, After -> Timestamp.
+	// KindPut is Tenant, Shard, Key, Digest, ValueBytes, Condition, Expected, IdempotencyID, TimeToLive, ExpiresAt, After -> Timestamp.
 	// With CODE_CONDITION_FAILED, Timestamp is the one at which the condition was evaluated, or zero.
 	KindPut Kind = iota + 1
 	// KindDelete is as KindPut, without Digest and ValueBytes.
@@ -114,6 +114,9 @@ type Record struct {
 	BatchID uint64
 	// Expected is the version that CONDITION_MATCH names.
 	Expected hlc.Timestamp
+	// TimeToLive and ExpiresAt are the expiry that a put sent. At most one is not zero.
+	TimeToLive time.Duration
+	ExpiresAt  hlc.Timestamp
 	// After is at most the session timestamp that was sent.
 	After hlc.Timestamp
 	// At is the requested read timestamp, or zero for a current read.
@@ -174,6 +177,9 @@ func (r *Record) Outcome() wire.Code {
 	return r.Code
 }
 
+// HasExpiry reports whether r is a put with an expiry.
+func (r *Record) HasExpiry() bool { return r.TimeToLive != 0 || r.ExpiresAt != 0 }
+
 // IsServed reports whether the call succeeded, which includes a get of an absent key.
 func (r *Record) IsServed() bool {
 	return r.Outcome() == wire.Code_CODE_OK || (r.Kind == KindGet && r.Outcome() == wire.Code_CODE_KEY_NOT_FOUND)
@@ -202,6 +208,8 @@ func (r *Record) String() string {
 	writeField(&text, "expected=%d", r.Expected)
 	writeField(&text, "idempotency_id=%d", r.IdempotencyID)
 	writeField(&text, "batch=%d", r.BatchID)
+	writeField(&text, "time_to_live=%s", r.TimeToLive)
+	writeField(&text, "expires_at=%d", r.ExpiresAt)
 	writeField(&text, "after=%d", r.After)
 	writeField(&text, "at=%d", r.At)
 	writeField(&text, "since=%d", detail.Since)

@@ -119,6 +119,9 @@ type Write struct {
 	PaddingBytes int
 	// IdempotencyID, if not 0, is from NewIdempotencyID. Writes that share it have one idempotency key, and one value for each PaddingBytes.
 	IdempotencyID uint64
+	// TTL and ExpiresAt are the expiry of a put. At most one is not 0.
+	TTL       time.Duration
+	ExpiresAt hlc.Timestamp
 }
 
 // NewIdempotencyID returns an unused Write.IdempotencyID.
@@ -142,6 +145,8 @@ func (c *Client) prepareWrite(tenant kvclient.TenantInfo, key string, write Writ
 	if !write.IsDelete {
 		request.Value = makeValue(cmp.Or(write.IdempotencyID, c.cluster.NewIdempotencyID()), write.PaddingBytes)
 		r.Kind, r.Digest, r.ValueBytes = history.KindPut, xxhash.Sum64(request.Value), int32(len(request.Value))
+		r.TimeToLive, r.ExpiresAt = write.TTL, write.ExpiresAt
+		request.Expiry = kvclient.Expiry{TTL: write.TTL, HasTTL: write.TTL != 0, At: kvclient.OptionalTimestamp{Value: write.ExpiresAt, IsSet: write.ExpiresAt != 0}}
 	}
 	return r, request
 }

@@ -189,7 +189,8 @@ func copyRange(ctx context.Context, job bulk.Job, task scanTask, at client.Times
 	scanned, err := job.ReadPages(ctx, task.tenant.Tenant, task.query, options, func(items []client.Item) error {
 		page := &wire.BackupPage{TenantId: uint64(info.ID), Items: make([]*wire.Item, len(items))}
 		for index, item := range items {
-			page.Items[index] = &wire.Item{Key: item.Key, Value: item.Value, Timestamp: uint64(item.Timestamp), Deleted: item.IsDeleted}
+			page.Items[index] = &wire.Item{Key: item.Key, Value: item.Value, Timestamp: uint64(item.Timestamp), Deleted: item.IsDeleted, ExpiresAt: uint64(item.ExpiresAt)}
+			file.entry.HasExpiries = file.entry.HasExpiries || item.ExpiresAt != 0
 		}
 		return file.writePage(page)
 	})

@@ -20,11 +20,11 @@ import (
 )
 
 const (
-	// FormatVersion is the highest version of a manifest. It adds tenants with key groups.
-	FormatVersion = 2
-	// oldestFormatVersion is written as long as a directory has no such tenant, so that older builds can restore it.
-	oldestFormatVersion = 1
-	manifestName        = "manifest.json"
+	// FormatVersion is the highest version of a manifest. It adds expiries.
+	FormatVersion = 3
+	// A directory has the lowest version that describes it, so that older builds can restore it.
+	oldestFormatVersion, keyGroupsFormatVersion = 1, 2
+	manifestName                                = "manifest.json"
 )
 
 // Summary describes one backup of a directory.
@@ -63,6 +63,12 @@ type fileEntry struct {
 	Path      string `json:"path"`
 	ByteCount int64  `json:"byte_count"`
 	SHA256    string `json:"sha256"`
+	// HasExpiries is set if a value in the file has an expiry.
+	HasExpiries bool `json:"has_expiries,omitempty"`
+}
+
+func hasExpiries(entries []entry) bool {
+	return slices.ContainsFunc(listFiles(entries), func(file fileEntry) bool { return file.HasExpiries })
 }
 
 type manifest struct {
@@ -111,6 +117,9 @@ func writeManifest(path string, entries []entry) error {
 	}
 	version := oldestFormatVersion
 	if slices.ContainsFunc(entries, func(backup entry) bool { return backup.HasKeyGroups }) {
+		version = keyGroupsFormatVersion
+	}
+	if hasExpiries(entries) {
 		version = FormatVersion
 	}
 	data := fmt.Appendf(nil, `{"format_version": %d, "sha256": %q, "backups": %s}`, version, computeChecksum(backups), backups)

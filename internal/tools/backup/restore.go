@@ -19,7 +19,9 @@ import (
 // Source is one backup of a directory, with the earlier ones that it depends on.
 type Source struct {
 	Summary
-	directory string
+	// ClearsExpiry restores each value without its expiry.
+	ClearsExpiry bool
+	directory    string
 	// chain starts with a full backup and ends with this one.
 	chain []entry
 	// sections has those of each file, by its path, after Verify.
@@ -117,6 +119,9 @@ func (s *Source) computeID() []byte {
 	for _, file := range listFiles(s.chain) {
 		fmt.Fprintln(digest, file.SHA256)
 	}
+	if s.ClearsExpiry && hasExpiries(s.chain) {
+		fmt.Fprintln(digest, "without expiries")
+	}
 	return digest.Sum(nil)
 }
 
@@ -207,7 +212,7 @@ func (s *Source) loadData(ctx context.Context, job bulk.Job, targets map[client.
 	}
 	for _, backup := range s.chain {
 		job.Progress.Printf("Writing backup %d, which has %s in all", backup.Number, backup.Totals)
-		options := bulk.WriteOptions{IgnoresGroupLimit: true}
+		options := bulk.WriteOptions{IgnoresGroupLimit: true, ClearsExpiry: s.ClearsExpiry}
 		// safeguard: S7-repeated-writes
 		if isRepeatable {
 			options.IdempotencyKey = fmt.Sprintf("restore %x %d", s.computeID(), backup.Number)

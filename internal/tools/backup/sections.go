@@ -103,7 +103,7 @@ func (s fileSection) readWrites(visit func([]bulk.Write) error) error {
 		}
 		writes := make([]bulk.Write, len(page.Items))
 		for index, item := range page.Items {
-			writes[index] = bulk.Write{Key: item.Key, Value: item.Value, IsDelete: item.Deleted}
+			writes[index] = bulk.Write{Key: item.Key, Value: item.Value, IsDelete: item.Deleted, ExpiresAt: client.Timestamp(item.ExpiresAt)}
 		}
 		if err := visit(writes); err != nil {
 			return err

@@ -12,6 +12,8 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
+	"github.com/driftproof/driftproof/internal/base/hlc"
+	"github.com/driftproof/driftproof/internal/kvclient"
 	"github.com/driftproof/driftproof/internal/tools/jsonlines"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -26,6 +28,7 @@ type record struct {
 	Value       *string `json:"value"`
 	ValueBase64 *[]byte `json:"value_base64"`
 	IsDeleted   bool    `json:"deleted"`
+	ExpiresAt   *string `json:"expires_at"`
 	// Timestamp enters only the export's checksum: the cluster stamps each write.
 	Timestamp jsontext.Value `json:"timestamp"`
 }
@@ -83,8 +86,20 @@ func (r *record) convert(write *Write) error {
 		return errors.New(`the record has none of value, value_base64 and "deleted":true`)
 	case len(write.Value) > 0 && r.IsDeleted:
 		return errors.New(`the record has both a value and "deleted":true`)
+	case r.ExpiresAt != nil && r.IsDeleted:
+		return errors.New(`the record has both expires_at and "deleted":true`)
 	}
-	return wire.ValidateKeyValue(write.Key, write.Value)
+	return cmp.Or(r.parseExpiry(write), wire.ValidateKeyValue(write.Key, write.Value))
+}
+
+func (r *record) parseExpiry(write *Write) (err error) {
+	if r.ExpiresAt == nil {
+		return nil
+	}
+	if write.ExpiresAt, err = hlc.Parse(*r.ExpiresAt); err != nil {
+		return fmt.Errorf("field expires_at: %w", err)
+	}
+	return kvclient.Expiry{At: kvclient.Explicit(write.ExpiresAt)}.Validate()
 }
 
 func selectBytes(name string, text *string, binary *[]byte) (data []byte, isPresent bool, err error) {
@@ -106,11 +121,11 @@ func describeFieldError(err error) error {
 		switch field := mismatch.JSONPointer.LastToken(); {
 		case errors.Is(err, json.ErrUnknownName) && slices.Contains(apiFields, field):
 			return fmt.Errorf("field %q belongs to the output of '-o json' or the HTTP API, whose keys and values are base64; "+
-				"use 'driftproof export', or convert a scan with jq -c '.items[] | {key_base64: .key, value_base64: .value, deleted}'", field)
+				"use 'driftproof export', or convert a scan with jq -c '.items[] | {key_base64: .key, value_base64: .value, deleted, expires_at}'", field)
 		case field == "format_version":
 			return errors.New("field format_version belongs to a manifest; import a .jsonl file of the export, or use 'driftproof restore' for a backup")
 		case errors.Is(err, json.ErrUnknownName):
-			return fmt.Errorf("field %.64q is unknown, expected key, key_base64, value, value_base64, deleted or timestamp", field)
+			return fmt.Errorf("field %.64q is unknown, expected key, key_base64, value, value_base64, deleted, expires_at or timestamp", field)
 		case field == "deleted":
 			return errors.New("field deleted is neither true nor false")
 		case mismatch.JSONKind == '"':

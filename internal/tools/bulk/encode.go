@@ -50,6 +50,9 @@ func appendRecord(buffer []byte, item client.Item, markers string) []byte {
 	} else {
 		buffer = appendBytesField(append(buffer, ','), "value", item.Value)
 	}
+	if item.ExpiresAt != 0 {
+		buffer = append(strconv.AppendUint(append(buffer, `,"expires_at":"`...), uint64(item.ExpiresAt), 10), '"')
+	}
 	buffer = strconv.AppendUint(append(append(buffer, markers...), timestampPrefix...), uint64(item.Timestamp), 10)
 	return append(buffer, "\"}\n"...)
 }

@@ -23,12 +23,14 @@ type ImportOptions struct {
 	AllowsUnmarkedRecords bool
 	// IgnoresGroupLimit needs the admin role.
 	IgnoresGroupLimit bool
+	// ClearsExpiry ignores the field expires_at.
+	ClearsExpiry bool
 }
 
 // Import applies the records of input to tenant, those of one key in order.
 // An error names a line and says which records were written.
 func (j Job) Import(ctx context.Context, tenant *client.Tenant, input io.Reader, options ImportOptions) error {
-	writeOptions, requiresMarkers := WriteOptions{IgnoresGroupLimit: options.IgnoresGroupLimit}, !options.AllowsUnmarkedRecords
+	writeOptions, requiresMarkers := WriteOptions{IgnoresGroupLimit: options.IgnoresGroupLimit, ClearsExpiry: options.ClearsExpiry}, !options.AllowsUnmarkedRecords
 	index := indexFile(ctx, input, requiresMarkers)
 	var writeErr, err error
 	if parts := j.Spread(ctx, index.listSections(tenant)); index.isSorted && len(parts) > 1 {

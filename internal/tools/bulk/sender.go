@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/driftproof/driftproof/client"
+	"github.com/driftproof/driftproof/internal/kvclient"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -22,6 +23,8 @@ const (
 type Write struct {
 	Key, Value []byte
 	IsDelete   bool
+	// ExpiresAt is 0 for no expiry.
+	ExpiresAt client.Timestamp
 	// Line is the write's position in the input. It identifies the write in a WriteError.
 	Line int64
 }
@@ -44,6 +47,8 @@ func sumBytes(writes []Write) (byteCount int) {
 type WriteOptions struct {
 	// IgnoresGroupLimit needs the admin role.
 	IgnoresGroupLimit bool
+	// ClearsExpiry writes each value without its expiry.
+	ClearsExpiry bool
 	// IdempotencyKey may be empty. It needs router.WithFirstAttempt.
 	IdempotencyKey string
 }
@@ -130,6 +135,9 @@ func (s *sender) attemptBatch(ctx context.Context, tenant *client.Tenant, writes
 	for index, write := range writes[:len(requests)] {
 		requests[index] = client.BulkWrite{
 			Key: write.Key, Value: write.Value, IsDelete: write.IsDelete, IgnoresGroupLimit: s.options.IgnoresGroupLimit, IdempotencyKey: s.options.IdempotencyKey,
+		}
+		if write.ExpiresAt != 0 && !s.options.ClearsExpiry {
+			requests[index].Expiry.At = kvclient.Explicit(write.ExpiresAt)
 		}
 	}
 	result := tenant.WriteBulk(ctx, requests)

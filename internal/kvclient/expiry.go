@@ -1,0 +1,78 @@
+package kvclient
+
+import (
+	"context"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/base/clusterversion"
+	"github.com/driftproof/driftproof/internal/base/hlc"
+	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// As a timestamp, a Unix time in seconds, milliseconds or microseconds is below these years, and one in nanoseconds is above them.
+const minExpiryYear, maxExpiryYear = 2000, 2149
+
+// Expiry says when a put's key is deleted. The zero value is never.
+type Expiry struct {
+	TTL    time.Duration
+	HasTTL bool
+	At     OptionalTimestamp
+}
+
+// ParseExpiry returns a valid expiry. ttl is nil if it is absent.
+func ParseExpiry(ttl *string, at OptionalTimestamp) (expiry Expiry, err error) {
+	if expiry = (Expiry{HasTTL: ttl != nil, At: at}); ttl != nil {
+		if expiry.TTL, err = time.ParseDuration(*ttl); err != nil {
+			return Expiry{}, wire.InvalidArgumentf("ttl %.64q is not a duration with a unit of at most hours, such as 90s or 72h", *ttl)
+		}
+	}
+	return expiry, expiry.Validate()
+}
+
+// IsSet is false for the zero value.
+func (e Expiry) IsSet() bool { return e.HasTTL || e.At.IsSet }
+
+// Validate checks e against the documented limits.
+func (e Expiry) Validate() error {
+	switch {
+	case e.HasTTL && e.At.IsSet:
+		return wire.InvalidArgumentf("a put takes either ttl or expires_at, not both")
+	case e.HasTTL && (e.TTL < time.Millisecond || e.TTL > wire.MaxTTL):
+		return wire.InvalidArgumentf("ttl is %v, expected 1ms to %.0fh; omit it for a key that never expires", e.TTL, wire.MaxTTL.Hours())
+	case e.At.IsSet && (e.At.Value.Time().Year() < minExpiryYear || e.At.Value.Time().Year() > maxExpiryYear):
+		return wire.InvalidArgumentf("expires_at %d is %s, expected a year from %d to %d; give an RFC 3339 time or a timestamp, not a Unix time",
+			e.At.Value, e.At.Value.Time().Format(time.RFC3339), minExpiryYear, maxExpiryYear)
+	}
+	return nil
+}
+
+// encode rounds a TTL up.
+func (e Expiry) encode() *wire.Expiry {
+	if !e.IsSet() {
+		return nil
+	}
+	return &wire.Expiry{TtlMs: uint64((e.TTL + time.Millisecond - 1).Milliseconds()), Timestamp: uint64(e.At.Value)}
+}
+
+func decodeExpiry(item *wire.Item) (expiresAt hlc.Timestamp, isExpired bool) {
+	if item.Deleted {
+		return 0, item.ExpiresAt != 0
+	}
+	return hlc.Timestamp(item.ExpiresAt), false
+}
+
+// sendWriteRequest is sendRequest, but sends no expiry before cluster version 4, when a node could store the value without it.
+func (db *DB) sendWriteRequest(ctx context.Context, request *wire.Request) *wire.Response {
+	if request.HasExpiry() {
+		// safeguard: E1-cluster-version
+		switch isActive, err := db.isExtendedActive(ctx, keyspace.TenantID(request.TenantId), request.Key); {
+		case err != nil:
+			return wire.ErrorResponse(err)
+		case !isActive:
+			return wire.Refusef(wire.Code_CODE_INVALID_ARGUMENT,
+				"ttl and expires_at need cluster version %d; run 'driftproof cluster upgrade' once all nodes run this release", clusterversion.Extended)
+		}
+	}
+	return db.sendRequest(ctx, request)
+}

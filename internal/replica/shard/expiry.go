@@ -1,0 +1,257 @@
+package shard
+
+// A key expires only by an ordinary tombstone, which its leader writes on condition of the version (E1). No read compares an
+// expiry with a time, so all results remain functions of the timestamp. The expiry is a part of the version's key, so there is no index
+// to split, merge or sweep. A leader keeps the nearest ones in memory, and finds the next by a scan that skips the blocks without any.
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/base/hlc"
+	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/storage/mvcc"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// journal/decisions/expiry.md explains these.
+const (
+	// expiryHorizon is how far a scan looks ahead. The next starts expiryScanLead before that, and at most once in minExpiryScanInterval.
+	expiryHorizon, expiryScanLead, minExpiryScanInterval = 10 * time.Minute, 30 * time.Second, 500 * time.Millisecond
+	// expiryTickLead exceeds the time between two ticks of an idle replica.
+	expiryTickLead = 3 * time.Second
+	// A leader deletes its due keys once in expiryInterval, or more often if they exceed maxExpiryBatchBytes.
+	expiryInterval, maxExpiryBatchBytes = 100 * time.Millisecond, 48 << 10
+	// maxExpiryRate bounds the deletes a second of all leaders on a node.
+	maxExpiryRate = 16_000
+	// The schedules of a node have equal shares of nodeScheduleBytes, within these limits.
+	nodeScheduleBytes, minScheduleBytes, maxScheduleBytes = 32 << 20, 16 << 10, 4 << 20
+)
+
+// expiryBudget is shared by the leaders of a node.
+type expiryBudget struct {
+	expirerCount atomic.Int64
+
+	mutex sync.Mutex
+	// reservedUntil is on the monotonic clock.
+	reservedUntil time.Duration
+}
+
+func (b *expiryBudget) getScheduleBytes() int {
+	return min(max(nodeScheduleBytes/int(max(b.expirerCount.Load(), 1)), minScheduleBytes), maxScheduleBytes)
+}
+
+// reserveDeletes returns the time from which count deletes may start. Each leader has one reservation, so a backlog delays another shard by one batch.
+func (b *expiryBudget) reserveDeletes(count int, now time.Duration) (startAt time.Duration) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	startAt = max(b.reservedUntil, now-expiryInterval)
+	b.reservedUntil = startAt + time.Duration(count)*time.Second/maxExpiryRate
+	return startAt
+}
+
+// expirer deletes the due keys of one leadership over one span. After any failure the leader replaces it, and so scans again.
+type expirer struct {
+	budget *expiryBudget
+	expirySchedule
+	// scan and batch are nil unless they are in progress.
+	scan                    *expiryScan
+	batch                   *expiryBatch
+	nextScanAt, nextBatchAt time.Duration
+	// truncatedBytes is the size after the last truncation, if due expiries kept that above its target.
+	truncatedBytes int
+}
+
+// internalResult is the outcome of a call that the leader has made itself.
+type internalResult struct {
+	isDone       atomic.Bool
+	hasSucceeded bool
+}
+
+func (r *internalResult) recordResponse(_ *Call, response *wire.Response) {
+	r.hasSucceeded = response.Code == wire.Code_CODE_OK
+	r.isDone.Store(true)
+}
+
+// expiryScan is one page of a scan. It belongs to a read task until it is done.
+type expiryScan struct {
+	internalResult
+	span         keyspace.Span
+	since, until hlc.Timestamp
+	maxKeyBytes  int
+	expiries     []mvcc.Expiry
+	resumeKey    keyspace.Key
+}
+
+func (s *expiryScan) fetchPage(reader *mvcc.Reader) (err error) {
+	s.expiries, s.resumeKey, err = reader.ListExpiries(s.span, s.since, s.until, s.maxKeyBytes)
+	return err
+}
+
+// expiryBatch holds due expiries in key order. latest is the highest of them.
+type expiryBatch struct {
+	internalResult
+	expiries    []mvcc.Expiry
+	latest      hlc.Timestamp
+	startAt     time.Duration
+	isSubmitted bool
+}
+
+func (l *leadership) closeExpirer() {
+	if l.expirer != nil {
+		l.expirer.budget.expirerCount.Add(-1)
+		l.expirer = nil
+	}
+}
+
+// isExpiryNear reports whether the leader needs every tick for its expiries.
+func (r *Replica) isExpiryNear() bool {
+	e := r.leader.expirer
+	if e == nil {
+		return r.state.HasExpiries
+	}
+	clock := r.readClock()
+	return e.batch != nil || e.unscanned != nil || e.getNext() <= clock.Add(expiryTickLead) || e.horizon <= clock.Add(expiryScanLead)
+}
+
+// scheduleExpiry takes an applied mutation with an expiry.
+func (r *Replica) scheduleExpiry(mutation *wire.Mutation) {
+	if e := r.leader.expirer; e != nil && mutation.Kind == wire.MutationKind_MUTATION_KIND_PUT && hlc.Timestamp(mutation.ExpiresAt) <= e.horizon {
+		e.add(mvcc.Expiry{
+			Key: keyspace.MakeKey(keyspace.TenantID(mutation.TenantId), mutation.Key), Version: hlc.Timestamp(mutation.Timestamp), ExpiresAt: hlc.Timestamp(mutation.ExpiresAt),
+		})
+	}
+}
+
+// tickExpirer requires a serving leader.
+func (r *Replica) tickExpirer() {
+	l := r.leader
+	if !r.state.HasExpiries {
+		return
+	}
+	if l.expirer != nil && !l.expirer.collectResults() {
+		l.closeExpirer()
+	}
+	if l.expirer == nil {
+		l.expirer = &expirer{budget: &r.config.expiryBudget}
+		l.expirer.budget.expirerCount.Add(1)
+	}
+	due := r.computePassedTime()
+	r.continueExpiryBatch(due)
+	if r.limitSchedule(due) {
+		r.continueExpiryScan()
+	}
+}
+
+// collectResults returns false if the scan or the batch has failed.
+func (e *expirer) collectResults() (hasSucceeded bool) {
+	hasSucceeded = true
+	if scan := e.scan; scan != nil && scan.isDone.Load() {
+		e.addPage(scan.expiries, scan.resumeKey)
+		e.scan, hasSucceeded = nil, scan.hasSucceeded
+	}
+	if batch := e.batch; batch != nil && batch.isDone.Load() {
+		e.batch, hasSucceeded = nil, hasSucceeded && batch.hasSucceeded
+	}
+	return hasSucceeded
+}
+
+// limitSchedule reports whether the schedule has room for another page. If only due expiries fill it, the scan waits for their deletion.
+func (r *Replica) limitSchedule(due hlc.Timestamp) (hasRoom bool) {
+	e := r.leader.expirer
+	maxBytes := e.budget.getScheduleBytes()
+	// A truncation sorts the schedule, so the next needs some growth.
+	if e.truncatedBytes = min(e.truncatedBytes, e.byteCount); e.byteCount > max(maxBytes, e.truncatedBytes+maxBytes/4) {
+		e.truncate(maxBytes/2, due)
+		e.truncatedBytes = e.byteCount
+	}
+	if e.byteCount > 4*maxBytes && e.batch != nil && e.batch.isSubmitted { // Puts of due keys outpace the deletes.
+		r.leader.closeExpirer()
+		return false
+	}
+	return e.byteCount <= maxBytes
+}
+
+func (r *Replica) continueExpiryScan() {
+	e, clock := r.leader.expirer, r.readClock()
+	maxBytes := e.budget.getScheduleBytes()
+	if e.unscanned == nil && e.horizon <= clock.Add(expiryScanLead) && e.byteCount <= maxBytes/4 && r.now() >= e.nextScanAt {
+		e.startScan(r.view.Span, clock.Add(expiryHorizon))
+		e.nextScanAt = r.now() + minExpiryScanInterval
+	}
+	if e.unscanned == nil || e.scan != nil {
+		return
+	}
+	e.scan = &expiryScan{span: *e.unscanned, since: e.completeUntil, until: e.horizon, maxKeyBytes: maxBytes / 8}
+	read := r.newRead(&Call{Request: &wire.Request{Operation: wire.Operation_OPERATION_SCAN}, Respond: e.scan.recordResponse}, hlc.Max)
+	read.expiryScan = e.scan
+	r.host.StartRead(read)
+}
+
+// isKnownOverwritten reads only the cache. It keeps the keys whose TTL is often renewed from using up maxExpiryRate.
+func (r *Replica) isKnownOverwritten(expiry mvcc.Expiry) bool {
+	version, isCached := r.host.Cache().findVersion(r.leader.evaluator.cacheOwner, expiry.Key.Tenant(), expiry.Key.UserKey(), hlc.Max)
+	return isCached && version.Timestamp > expiry.Version
+}
+
+// continueExpiryBatch queues the deletes as a write, so they wait for the ceiling, a split or a merge like any other.
+func (r *Replica) continueExpiryBatch(due hlc.Timestamp) {
+	e := r.leader.expirer
+	if e.batch == nil && e.getNext() <= due && r.now() >= e.nextBatchAt {
+		if expiries := slices.DeleteFunc(e.takeDue(due, maxExpiryBatchBytes), r.isKnownOverwritten); len(expiries) > 0 {
+			e.batch = &expiryBatch{expiries: expiries, latest: expiries[len(expiries)-1].ExpiresAt, startAt: e.budget.reserveDeletes(len(expiries), r.now())}
+			slices.SortStableFunc(expiries, func(a, b mvcc.Expiry) int { return bytes.Compare(a.Key, b.Key) })
+		}
+		if e.getNext() > due {
+			e.nextBatchAt = r.now() + expiryInterval
+		}
+	}
+	if batch := e.batch; batch != nil && !batch.isSubmitted && r.now() >= batch.startAt {
+		first := batch.expiries[0].Key
+		batch.isSubmitted, r.leader.writes = true, append(r.leader.writes, &Call{
+			Request: &wire.Request{
+				Operation: wire.Operation_OPERATION_DELETE, ShardId: r.state.Shard.ShardId, TenantId: uint64(first.Tenant()), Key: first.UserKey(), After: uint64(batch.latest - 1),
+			},
+			Deadline: r.now() + wire.DefaultTimeout, Respond: batch.recordResponse, expiries: batch,
+		})
+	}
+}
+
+// evaluateExpiries deletes the keys that still have their due version. It skips those of another shard, which schedules them itself.
+func (r *Replica) evaluateExpiries(call *Call, p *proposal, timestamp hlc.Timestamp) error {
+	l, previousCount := r.leader, len(p.writes)
+	for _, expiry := range call.expiries.expiries {
+		tenant, key := expiry.Key.Tenant(), expiry.Key.UserKey()
+		// safeguard: E1-fenced-tenant
+		if !r.view.Span.Contains(tenant, key) || l.evaluator.findFence(tenant) != nil {
+			continue
+		}
+		current, err := l.evaluator.findCurrentVersion(tenant, key)
+		if err != nil {
+			return err
+		}
+		// safeguard: E1-version-condition
+		if current != expiry.Version {
+			continue
+		}
+		if group := r.trackGroup(tenant, key, timestamp, false); group != nil {
+			byteCount, err := l.evaluator.measureKey(tenant, key)
+			if err != nil {
+				return err
+			}
+			l.groups.recordGrowth(groupGrowth{group, -int64(byteCount), timestamp})
+		}
+		write := newPendingWrite(wire.Operation_OPERATION_DELETE, tenant, key, nil, timestamp)
+		write.mutation.ExpiresAt = uint64(expiry.ExpiresAt)
+		l.addStep(p, write)
+	}
+	if len(p.writes) == previousCount {
+		call.Finish(&wire.Response{})
+	} else {
+		p.addResult(call, &wire.Response{})
+	}
+	return nil
+}
