@@ -41,6 +41,7 @@ type parcelBenchmark struct {
 	probeDuration         time.Duration
 	peerDelayMilliseconds int64
 	watchRoundCount       int
+	expiries              expirySpec
 	session               *loadSession
 }
 
@@ -69,6 +70,10 @@ func newParcelCommand() *cobra.Command {
 	flags.DurationVar(&b.spec.ClockOffset, "clock-offset", 300*time.Millisecond, "clocks are spread from minus to plus this")
 	flags.Int64Var(&b.peerDelayMilliseconds, "peer-delay-ms", 1, "half the round trip between two nodes")
 	flags.IntVar(&b.watchRoundCount, "watch-rounds", 0, "with --rate: pairs of runs without watches, and with one of each tenant and one of all")
+	flags.IntVar(&b.expiries.roundCount, "expiry-rounds", 0, "with --rate: pairs of runs without and with expiring keys")
+	flags.IntVar(&b.expiries.keyCount, "expiring-keys", 210_000, "keys that expire during each such run")
+	flags.IntVar(&b.expiries.tenantCount, "expiring-tenants", 16, "tenants that hold those keys")
+	flags.BoolVar(&b.expiries.isSimultaneous, "simultaneous-expiry", false, "all of those keys expire at the start of the run")
 	return command
 }
 
@@ -99,6 +104,9 @@ func (b *parcelBenchmark) run(ctx context.Context) error {
 		return err
 	}
 	defer b.session.close()
+	if b.expiries.roundCount > 0 {
+		return b.compareExpiries(ctx)
+	}
 	if b.watchRoundCount > 0 {
 		return b.compareWatches(ctx)
 	}

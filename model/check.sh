@@ -30,11 +30,11 @@ list_cases() {
 	echo pass multi_get.pml
 	echo pass watch.pml
 	echo pass expiry.pml
-	echo pass expiry.pml MAX_WRONG=3
 	if [[ $# == 1 ]]; then
 		echo pass lease.pml PROPERTY=CEILING MAX_TERM=3 REPLACED=0
 		echo pass lease.pml PROPERTY=CEILING MAX_TERM=3 REPLACED=2
 		echo pass merge.pml MAX_REQUESTS=3
+		echo pass expiry.pml MAX_WRONG=3
 		echo fail lease.pml MUTANT=FLOOR_NOT_LOGGED PROPERTY=CEILING MAX_TERM=3 REPLACED=2
 	fi
 

@@ -109,8 +109,8 @@ type Item struct {
 	Timestamp hlc.Timestamp `json:"timestamp"`
 	// IsDeleted is set only in a scan of changes.
 	IsDeleted bool          `json:"deleted,omitempty"`
-	ExpiresAt hlc.Timestamp `json:"expires_at,omitempty"`
 	IsExpired bool          `json:"expired,omitempty"`
+	ExpiresAt hlc.Timestamp `json:"expires_at,omitempty"`
 }
 
 // NewItem converts item.
@@ -168,8 +168,8 @@ type Version struct {
 	Timestamp hlc.Timestamp `json:"timestamp"`
 	Value     []byte        `json:"value"`
 	IsDeleted bool          `json:"deleted"`
-	ExpiresAt hlc.Timestamp `json:"expires_at,omitempty"`
 	IsExpired bool          `json:"expired,omitempty"`
+	ExpiresAt hlc.Timestamp `json:"expires_at,omitempty"`
 }
 
 // NewVersion converts item.

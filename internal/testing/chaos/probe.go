@@ -98,6 +98,9 @@ func (p *probe) run(ctx context.Context, seed uint64) {
 		workers.Go(func() { p.followCursor(ctx, tenant) })
 	}
 	workers.Go(func() { p.deletionErr = p.deleteRanges(ctx, rand.New(rand.NewPCG(seed, probeConcurrency))) })
+	for index := range uint64(len(p.tenants)) {
+		workers.Go(func() { p.expireKeys(ctx, rand.New(rand.NewPCG(seed, probeConcurrency+1+index)), p.tenants[index]) })
+	}
 	p.startWatches(ctx, seed, workers.Go)
 	workers.Wait()
 }
@@ -183,14 +186,20 @@ func (p *probe) findShard(key keyspace.Key) *wire.Descriptor {
 }
 
 func (p *probe) put(ctx context.Context, key keyspace.Key, value []byte) {
+	p.putWithExpiry(ctx, key, value, nil)
+}
+
+func (p *probe) putWithExpiry(ctx context.Context, key keyspace.Key, value []byte, expiry *wire.Expiry) {
 	request := localcluster.MakeRequest(wire.Operation_OPERATION_PUT, key)
-	request.Value = value
+	request.Value, request.Expiry = value, expiry
 	r := &history.Record{
 		Kind:       history.KindPut,
 		Tenant:     key.Tenant(),
 		Key:        string(request.Key),
 		Digest:     xxhash.Sum64(value),
 		ValueBytes: int32(len(value)),
+		TimeToLive: expiry.GetTTL(),
+		ExpiresAt:  hlc.Timestamp(expiry.GetTimestamp()),
 		Invoked:    p.readTime(),
 	}
 	id, receipt := p.writer.Begin(r), &router.Receipt{}
@@ -237,5 +246,5 @@ func (p *probe) readBack(ctx context.Context) (err error) {
 			err = p.get(ctx, keyspace.MakeKey(tenant.ID, formatProbeKey(index)), &history.Record{IsFinal: true}, 0)
 		}
 	}
-	return cmp.Or(p.deletionErr, err)
+	return cmp.Or(p.deletionErr, err, p.awaitExpiries(ctx))
 }

@@ -202,7 +202,7 @@ func (c *Cluster) listWrittenKeys() (keys []keyspace.Key) {
 	return keys
 }
 
-// checkGarbage reads the engine itself. It may hold only the newest value of each key of a live tenant in a local shard.
+// checkGarbage reads the engine itself. It may hold only the newest, unexpired value of each key of a live tenant in a local shard.
 func (n *Node) checkGarbage(keys []keyspace.Key, liveTenants map[keyspace.TenantID]bool) (err error) {
 	engine, replicas := n.instance.components.Engine, n.ListReplicas()
 	for _, replica := range replicas {
@@ -221,7 +221,7 @@ func (n *Node) checkGarbage(keys []keyspace.Key, liveTenants map[keyspace.Tenant
 		isLocal := slices.ContainsFunc(shards, func(stored mvcc.StoredShard) bool {
 			return stored.State.Shard.Span().Contains(key.Tenant(), key.UserKey())
 		})
-		if err != nil || len(versions) > 1 || (len(versions) == 1 && (versions[0].Deleted || !isLocal || !liveTenants[key.Tenant()])) {
+		if err != nil || len(versions) > 1 || (len(versions) == 1 && (versions[0].Deleted || n.cluster.isOverdue(versions[0]) || !isLocal || !liveTenants[key.Tenant()])) {
 			return errors.Join(err, fmt.Errorf("key %s (in a local shard: %t, tenant exists: %t) still has versions %v",
 				describeKey(key), isLocal, liveTenants[key.Tenant()], versions))
 		}

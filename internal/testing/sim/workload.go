@@ -49,6 +49,7 @@ var allOperations = []action[*worker]{
 	{weight: 1, run: (*worker).followCursor},
 	{weight: 1, run: (*worker).deleteRange},
 	{weight: 4, run: (*worker).startWatch},
+	{weight: 5, run: (*worker).putExpiringKey},
 }
 
 func (w *worker) prepare() {
