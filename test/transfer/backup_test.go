@@ -153,8 +153,8 @@ func TestDamagedBackupIsRefusedBeforeAnyWrite(t *testing.T) {
 	target.requireSuccess("", "restore", directory)
 	require.Equal(t, f.readCluster(), target.readCluster())
 
-	require.NoError(t, os.WriteFile(filepath.Join(directory, "manifest.json"), []byte(`{"format_version": 3}`), 0o600))
-	require.Contains(t, target.requireFailure("", "restore", directory), "format version 3")
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "manifest.json"), []byte(`{"format_version": 4}`), 0o600))
+	require.Contains(t, target.requireFailure("", "restore", directory), "format version 4")
 	require.NoError(t, os.Remove(filepath.Join(directory, "manifest.json")))
 	require.Contains(t, f.requireFailure("", "backup", directory), "move it away")
 	require.FileExists(t, paths[0])
