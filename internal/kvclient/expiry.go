@@ -10,9 +10,6 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// As a timestamp, a Unix time in seconds, milliseconds or microseconds is below these years, and one in nanoseconds is above them.
-const minExpiryYear, maxExpiryYear = 2000, 2149
-
 // Expiry says when a put's key is deleted. The zero value is never.
 type Expiry struct {
 	TTL    time.Duration
@@ -40,9 +37,8 @@ func (e Expiry) Validate() error {
 		return wire.InvalidArgumentf("a put takes either ttl or expires_at, not both")
 	case e.HasTTL && (e.TTL < time.Millisecond || e.TTL > wire.MaxTTL):
 		return wire.InvalidArgumentf("ttl is %v, expected 1ms to %.0fh; omit it for a key that never expires", e.TTL, wire.MaxTTL.Hours())
-	case e.At.IsSet && (e.At.Value.Time().Year() < minExpiryYear || e.At.Value.Time().Year() > maxExpiryYear):
-		return wire.InvalidArgumentf("expires_at %d is %s, expected a year from %d to %d; give an RFC 3339 time or a timestamp, not a Unix time",
-			e.At.Value, e.At.Value.Time().Format(time.RFC3339), minExpiryYear, maxExpiryYear)
+	case e.At.IsSet:
+		return wire.ValidateExpiresAt(e.At.Value)
 	}
 	return nil
 }

@@ -71,6 +71,8 @@ func (c statsCollector) Collect(metrics chan<- prometheus.Metric) {
 		{"gc_versions_removed_total", float64(node.VersionsRemoved), "Versions and tombstones removed by sweeps."},
 		{"gc_value_files_cleaned_total", float64(node.ValueFilesCleaned), "Value files that the cleaner has emptied."},
 		{"gc_backlog_writes", float64(node.UnsweptWriteCount), "Writes that no sweep has visited."},
+		{"expired_keys_total", float64(node.ExpiredKeys), "Keys that the leaders on this node have deleted at their expiry."},
+		{"expiry_delay_seconds_total", float64(node.ExpiryDelayMilliseconds) / 1000, "The sum of the times from their expires_at to their deletion."},
 		{"engine_size_bytes", float64(node.EngineBytes), "Disk space of the storage engine."},
 		{"engine_compaction_debt_bytes", float64(node.CompactionDebtBytes), "Estimated bytes that the engine has yet to compact."},
 		{"engine_read_amplification", float64(node.ReadAmplification), "Sorted runs on disk that a read may consult."},

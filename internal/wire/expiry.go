@@ -4,11 +4,24 @@ import (
 	"slices"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/base/hlc"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 )
 
 // MaxTTL is ten years.
 const MaxTTL = 87_600 * time.Hour
+
+// As a timestamp, a Unix time in seconds, milliseconds or microseconds is below these years, and one in nanoseconds is above them.
+const minExpiryYear, maxExpiryYear = 2000, 2149
+
+// ValidateExpiresAt refuses a timestamp that is probably a Unix time, and would delete its key at once or never.
+func ValidateExpiresAt(expiresAt hlc.Timestamp) error {
+	if year := expiresAt.Time().Year(); year < minExpiryYear || year > maxExpiryYear {
+		return InvalidArgumentf("expires_at %d is %s, expected a year from %d to %d; give an RFC 3339 time or a timestamp, not a Unix time",
+			expiresAt, expiresAt.Time().Format(time.RFC3339), minExpiryYear, maxExpiryYear)
+	}
+	return nil
+}
 
 // GetTTL returns TtlMs as a duration.
 func (e *Expiry) GetTTL() time.Duration { return time.Duration(e.GetTtlMs()) * time.Millisecond }

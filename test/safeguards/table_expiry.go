@@ -21,7 +21,7 @@ var expirySafeguards = []safeguard{
 		edits: []edit{replace("case !isActive:", "case !isActive && false:")},
 	},
 	{
-		name: "E2-majority-of-clocks", guard: inSimulation("TestWrongClocksAndTimestampsExpireNothingEarly/fast_leader$"), expected: earlyExpiry,
+		name: "E2-majority-of-clocks", guard: inSimulation("TestWrongClocksAndTimestampsExpireNothingEarly/fast_leader"), expected: earlyExpiry,
 		edits: []edit{replace("readClock(other) >= clock", "true")},
 	},
 	{
@@ -29,7 +29,7 @@ var expirySafeguards = []safeguard{
 		edits: []edit{replace("min(passed, d.readClock())", "passed")},
 	},
 	{
-		name: "E2-start-of-ttl", guard: inSimulation("TestWrongClocksAndTimestampsExpireNothingEarly/slow_leader"), expected: earlyExpiry,
+		name: "E2-start-of-ttl", guard: inSimulation("TestWrongClocksAndTimestampsExpireNothingEarly/slow_leader_at_the_put"), expected: earlyExpiry,
 		edits: []edit{replace("max(timestamp, d.computeLatestTime())", "timestamp")},
 	},
 	{
@@ -37,11 +37,11 @@ var expirySafeguards = []safeguard{
 		edits: []edit{replace("= d.state.HasExpiries", "= false")},
 	},
 	{
-		name: "E3-merge-carries-flag", guard: inSimulation("TestExpiriesContinueAcrossChangesOfTheirShard/merge$"), expected: missedExpiry,
+		name: "E3-merge-carries-flag", guard: inSimulation("TestExpiriesContinueAcrossChangesOfTheirShard/merge"), expected: missedExpiry,
 		edits: []edit{replace("right.HasExpiries", "false")},
 	},
 	{
-		name: "E3-merge-resets-schedule", guard: inSimulation("TestExpiriesContinueAcrossChangesOfTheirShard/merge_into"), expected: missedExpiry,
+		name: "E3-merge-resets-schedule", guard: inSimulation("TestExpiriesContinueAcrossChangesOfTheirShard/merge_into_a_shard_with_expiries"), expected: missedExpiry,
 		edits: []edit{replace("l.closeExpirer()", "")},
 	},
 	{

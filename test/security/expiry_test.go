@@ -114,13 +114,15 @@ func TestWatchShowsTheExpiriesOfEveryInterface(t *testing.T) {
 		response, err := watch.Recv()
 		require.NoError(t, err)
 		for _, event := range response.Events {
-			if event.Type == pb.EventType_EVENT_TYPE_PUT {
+			switch event.Type {
+			case pb.EventType_EVENT_TYPE_PUT:
 				require.GreaterOrEqual(t, event.ExpiresAt, uint64(hlc.Timestamp(event.Timestamp).Add(ttl)))
 				puts[string(event.Key)] = event
-			} else if event.Type == pb.EventType_EVENT_TYPE_DELETE {
+			case pb.EventType_EVENT_TYPE_DELETE:
 				require.True(t, event.Expired)
 				require.GreaterOrEqual(t, event.Timestamp, puts[string(event.Key)].ExpiresAt)
 				expiredCount++
+			default:
 			}
 		}
 	}

@@ -35,8 +35,15 @@ func TestCopiesKeepAbsoluteExpiriesUnlessTheyClearThem(t *testing.T) {
 	tenant := f.createTenant("acme", "plain", "v")
 	f.requireSuccess("", "backup", directory)
 	f.requireSuccess("", "put", "--tenant", "acme", "distant", strings.Repeat("v", 100<<10), "--expires-at", distant.String())
-	writtenAt, err := tenant.Put(t.Context(), []byte("passed"), []byte("v"), client.TTL(time.Millisecond))
-	require.NoError(t, err)
+	// The last incremental backup must precede this key's expiry.
+	var writtenAt client.Timestamp
+	for ttl, isBackedUp := time.Second, false; !isBackedUp; ttl *= 2 {
+		var err error
+		writtenAt, err = tenant.Put(t.Context(), []byte("passed"), []byte("v"), client.TTL(ttl))
+		require.NoError(t, err)
+		f.requireSuccess("", "backup", directory)
+		_, isBackedUp = f.readTenant(tenant)["passed"]
+	}
 	kept, cleared := map[string]client.Timestamp{"plain": 0, "distant": distant}, map[string]client.Timestamp{"plain": 0, "distant": 0, "passed": 0}
 	f.awaitExpiries("acme", kept)
 	export := f.requireSuccess("", "export", "--tenant", "acme", "--at", writtenAt.String())
@@ -44,7 +51,6 @@ func TestCopiesKeepAbsoluteExpiriesUnlessTheyClearThem(t *testing.T) {
 	changes := f.requireSuccess("", "export", "--tenant", "acme", "--since", writtenAt.String(), "--since-checksum", "unchecked")
 	require.Contains(t, changes, `{"key":"passed","deleted":true`)
 	require.NotContains(t, changes, "expires_at")
-	f.requireSuccess("", "backup", directory, "--incremental", "--at", writtenAt.String())
 	manifest, err := os.ReadFile(filepath.Join(directory, "manifest.json"))
 	require.NoError(t, err)
 	require.Contains(t, string(manifest), `"format_version": 3`, "an earlier build would restore the keys without their expiries")

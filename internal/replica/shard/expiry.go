@@ -117,12 +117,14 @@ func (r *Replica) isExpiryNear() bool {
 	return e.batch != nil || e.unscanned != nil || e.getNext() <= clock.Add(expiryTickLead) || e.horizon <= clock.Add(expiryScanLead)
 }
 
-// scheduleExpiry takes an applied mutation with an expiry.
-func (r *Replica) scheduleExpiry(mutation *wire.Mutation) {
-	if e := r.leader.expirer; e != nil && mutation.Kind == wire.MutationKind_MUTATION_KIND_PUT && hlc.Timestamp(mutation.ExpiresAt) <= e.horizon {
-		e.add(mvcc.Expiry{
-			Key: keyspace.MakeKey(keyspace.TenantID(mutation.TenantId), mutation.Key), Version: hlc.Timestamp(mutation.Timestamp), ExpiresAt: hlc.Timestamp(mutation.ExpiresAt),
-		})
+// recordExpiry takes an applied mutation with an expiry. It schedules a put, and counts a delete.
+func (r *Replica) recordExpiry(mutation *wire.Mutation) {
+	timestamp, expiresAt := hlc.Timestamp(mutation.Timestamp), hlc.Timestamp(mutation.ExpiresAt)
+	if mutation.Kind == wire.MutationKind_MUTATION_KIND_DELETE {
+		r.config.ExpiredKeys.Add(1)
+		r.config.ExpiryDelayMilliseconds.Add(uint64(timestamp.Sub(expiresAt).Milliseconds()))
+	} else if e := r.leader.expirer; e != nil && expiresAt <= e.horizon {
+		e.add(mvcc.Expiry{Key: keyspace.MakeKey(keyspace.TenantID(mutation.TenantId), mutation.Key), Version: timestamp, ExpiresAt: expiresAt})
 	}
 }
 

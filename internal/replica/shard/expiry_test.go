@@ -27,7 +27,7 @@ func TestScheduleForgetsNoExpiry(t *testing.T) {
 				stored[index] = mvcc.Expiry{Key: makeKey(index), Version: version, ExpiresAt: now + hlc.Timestamp(rapid.IntRange(1, 8).Draw(t, "ttl"))}
 				schedule.add(stored[index])
 			},
-			"scan": func(t *rapid.T) {
+			"scan": func(*rapid.T) {
 				if schedule.unscanned == nil {
 					schedule.startScan(keyspace.Span{Start: makeKey(0)}, now+6)
 					return

@@ -18,6 +18,7 @@
 package shard
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/admission"
@@ -87,6 +88,8 @@ type Config struct {
 	BootID uint64
 	// PollMemory is for the node's waiting polls and recent changes.
 	PollMemory *admission.Queue
+	// ExpiredKeys counts the expiries that the node has applied as leader. ExpiryDelayMilliseconds sums the distances of their tombstones from them.
+	ExpiredKeys, ExpiryDelayMilliseconds atomic.Uint64
 
 	expiryBudget expiryBudget
 }

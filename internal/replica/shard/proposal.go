@@ -151,7 +151,7 @@ func (r *Replica) finishProposals() {
 				r.host.Cache().put(l.evaluator.cacheOwner, write.keyHash, keyspace.TenantID(mutation.TenantId), mutation.Key, makeVersion(mutation))
 			}
 			if write.mutation.ExpiresAt != 0 {
-				r.scheduleExpiry(&write.mutation)
+				r.recordExpiry(&write.mutation)
 			}
 			if l.newestWrites[write.keyHash] == write {
 				delete(l.newestWrites, write.keyHash)

@@ -53,6 +53,8 @@ type Stats struct {
 	Health        health.Status
 	// UnsweptWriteCount is the present number of writes that no sweep has visited.
 	UnsweptWriteCount uint64
+	// ExpiredKeys and ExpiryDelayMilliseconds are those of shard.Config.
+	ExpiredKeys, ExpiryDelayMilliseconds uint64
 }
 
 // Stats returns the store's counters.
@@ -65,6 +67,7 @@ func (s *Store) Stats() Stats {
 		Requests: c.requests.Load(), OverloadedRequests: c.overloadedRequests.Load(),
 		VersionsRemoved: c.versionsRemoved.Load(), LogSyncs: c.logSyncs.Load(), MessagesSent: c.messagesSent.Load(), ValueFilesCleaned: c.valueFilesCleaned.Load(),
 		SnapshotsSent: c.snapshotsSent.Load(), SnapshotsInstalled: c.snapshotsInstalled.Load(), SnapshotBytesSent: c.snapshotBytesSent.Load(),
+		ExpiredKeys: s.replicaConfig.ExpiredKeys.Load(), ExpiryDelayMilliseconds: s.replicaConfig.ExpiryDelayMilliseconds.Load(),
 	}
 	stall := s.syncer.getSyncAge(now)
 	for _, w := range s.workers {

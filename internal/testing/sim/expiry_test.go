@@ -216,6 +216,9 @@ func TestDistantExpiryCausesNoEntryBeforeItsTime(t *testing.T) {
 		c.Sleep(time.Second + maxExpiryDelay/2)
 		require.Greater(c, readAppliedIndex(), before, "an idle leader has missed an expiry")
 		requireTimelyExpiry(c, tenant, "key", expiry, 0)
+		stats := leader.instance.components.Store.Stats()
+		require.EqualValues(c, 1, stats.ExpiredKeys)
+		require.InDelta(c, 200, stats.ExpiryDelayMilliseconds, 200)
 	})
 }
 

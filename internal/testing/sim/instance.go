@@ -140,6 +140,7 @@ func (i *instance) collectStats() {
 	if i.components.Store != nil {
 		counts, stats := i.node.cluster.counts, i.components.Store.Stats()
 		counts["election"] += stats.Elections
+		counts["expired key"] += stats.ExpiredKeys
 		counts["handoff"] += stats.LeaderTransfers
 		counts["Raft snapshot installed"] += stats.SnapshotsInstalled
 		counts["version swept"] += stats.VersionsRemoved

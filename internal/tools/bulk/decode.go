@@ -13,7 +13,6 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/driftproof/driftproof/internal/base/hlc"
-	"github.com/driftproof/driftproof/internal/kvclient"
 	"github.com/driftproof/driftproof/internal/tools/jsonlines"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -99,7 +98,7 @@ func (r *record) parseExpiry(write *Write) (err error) {
 	if write.ExpiresAt, err = hlc.Parse(*r.ExpiresAt); err != nil {
 		return fmt.Errorf("field expires_at: %w", err)
 	}
-	return kvclient.Expiry{At: kvclient.Explicit(write.ExpiresAt)}.Validate()
+	return wire.ValidateExpiresAt(write.ExpiresAt)
 }
 
 func selectBytes(name string, text *string, binary *[]byte) (data []byte, isPresent bool, err error) {

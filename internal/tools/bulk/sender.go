@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 
 	"github.com/driftproof/driftproof/client"
-	"github.com/driftproof/driftproof/internal/kvclient"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -137,7 +136,7 @@ func (s *sender) attemptBatch(ctx context.Context, tenant *client.Tenant, writes
 			Key: write.Key, Value: write.Value, IsDelete: write.IsDelete, IgnoresGroupLimit: s.options.IgnoresGroupLimit, IdempotencyKey: s.options.IdempotencyKey,
 		}
 		if write.ExpiresAt != 0 && !s.options.ClearsExpiry {
-			requests[index].Expiry.At = kvclient.Explicit(write.ExpiresAt)
+			requests[index].Expiry.At.Value, requests[index].Expiry.At.IsSet = write.ExpiresAt, true
 		}
 	}
 	result := tenant.WriteBulk(ctx, requests)
