@@ -13,6 +13,10 @@ var expirySafeguards = []safeguard{
 		edits: []edit{replace(" || l.evaluator.findFence(tenant) != nil", "")},
 	},
 	{
+		name: "E1-disk-space", guard: inSimulation("TestExpiriesWaitForSpaceOnExhaustedDisks"), expected: `an expiry was written to exhausted disks`,
+		edits: []edit{replace("r.delayWrite(call, spaceCode)", "false")},
+	},
+	{
 		name: "E1-sweep-of-expiring-version", guard: test{"internal/storage/mvcc", "TestSweepRemovesExpiringVersions"}, expected: `the sweep has left an expiring version`,
 		edits: []edit{replace("entry.expiresAt != 0", "false")},
 	},

@@ -134,11 +134,13 @@ func (r *Replica) tickExpirer() {
 	if !r.state.HasExpiries {
 		return
 	}
+	var nextScanAt time.Duration
 	if l.expirer != nil && !l.expirer.collectResults() {
 		l.closeExpirer()
+		nextScanAt = r.now() + minExpiryScanInterval
 	}
 	if l.expirer == nil {
-		l.expirer = &expirer{budget: &r.config.expiryBudget}
+		l.expirer = &expirer{budget: &r.config.expiryBudget, nextScanAt: nextScanAt}
 		l.expirer.budget.expirerCount.Add(1)
 	}
 	due := r.computePassedTime()
@@ -223,7 +225,11 @@ func (r *Replica) continueExpiryBatch(due hlc.Timestamp) {
 }
 
 // evaluateExpiries deletes the keys that still have their due version. It skips those of another shard, which schedules them itself.
-func (r *Replica) evaluateExpiries(call *Call, p *proposal, timestamp hlc.Timestamp) error {
+func (r *Replica) evaluateExpiries(call *Call, p *proposal, timestamp hlc.Timestamp, spaceCode wire.Code) error {
+	// safeguard: E1-disk-space
+	if r.delayWrite(call, spaceCode) {
+		return nil
+	}
 	l, previousCount := r.leader, len(p.writes)
 	for _, expiry := range call.expiries.expiries {
 		tenant, key := expiry.Key.Tenant(), expiry.Key.UserKey()

@@ -88,7 +88,7 @@ func (r *Replica) evaluate(call *Call, p *proposal, spaceCode wire.Code) error {
 		return nil
 	}
 	if call.expiries != nil {
-		return r.evaluateExpiries(call, p, timestamp)
+		return r.evaluateExpiries(call, p, timestamp, spaceCode)
 	}
 	switch request.Operation {
 	case wire.Operation_OPERATION_TRANSACTION:

@@ -168,6 +168,21 @@ func TestExpiriesWaitWhileAShardIsFrozen(t *testing.T) {
 	})
 }
 
+func TestExpiriesWaitForSpaceOnExhaustedDisks(t *testing.T) {
+	runScenario(t, Config{}, func(c *Cluster) {
+		client, tenant, _ := createTenantWithKey(c)
+		putWithTTL(client, tenant, "key", 8*time.Second)
+		for _, node := range c.Nodes {
+			node.SetDiskFull(true)
+		}
+		c.WaitUntil("a delete is refused", func() bool { return client.Write(tenant, "other", Write{IsDelete: true}).Code == wire.Code_CODE_DISK_FULL })
+		c.Sleep(10 * time.Second)
+		require.Equal(c, wire.Code_CODE_OK, client.Get(tenant, "key", Read{}).Code, "an expiry was written to exhausted disks")
+		c.Heal()
+		requireTimelyExpiry(c, tenant, "key", c.Now(), 5*time.Second)
+	})
+}
+
 func TestRebuiltShardExpiresItsKeys(t *testing.T) {
 	runScenario(t, rebuildConfig, func(c *Cluster) {
 		f := newSplitFixture(c)
