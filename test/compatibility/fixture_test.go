@@ -70,6 +70,8 @@ type tenantRecord struct {
 	CreatedAt client.Timestamp `json:"created_at"`
 	DeletedAt client.Timestamp `json:"deleted_at,omitempty"`
 	RateLimit float64          `json:"rate_limit,omitempty"`
+	// HasRecentPredecessor is set from cluster version 4 on.
+	HasRecentPredecessor bool `json:"has_recent_predecessor,omitempty"`
 	// Token is a read-only token that only this fixture's cluster accepts.
 	Token        string `json:"token,omitempty"`
 	RevokedToken string `json:"revoked_token,omitempty"`
@@ -96,7 +98,7 @@ type snapshotRecord struct {
 }
 
 func (r *tenantRecord) getInfo() client.TenantInfo {
-	return client.TenantInfo{ID: r.ID, Name: r.Name, CreatedAt: r.CreatedAt}
+	return client.TenantInfo{ID: r.ID, Name: r.Name, CreatedAt: r.CreatedAt, HasRecentPredecessor: r.HasRecentPredecessor}
 }
 
 func (r *tenantRecord) existsAt(at client.Timestamp) bool {

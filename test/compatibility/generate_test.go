@@ -102,7 +102,7 @@ func TestGenerateFixture(t *testing.T) {
 func (g *generator) createTenant(name string) *tenantRecord {
 	tenant, err := g.store.CreateTenant(g.t.Context(), name)
 	require.NoError(g.t, err)
-	record := &tenantRecord{Name: name, ID: tenant.Info().ID, CreatedAt: tenant.Info().CreatedAt}
+	record := &tenantRecord{Name: name, ID: tenant.Info().ID, CreatedAt: tenant.Info().CreatedAt, HasRecentPredecessor: tenant.Info().HasRecentPredecessor}
 	g.expected.Tenants = append(g.expected.Tenants, record)
 	return record
 }

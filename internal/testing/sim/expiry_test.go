@@ -175,7 +175,9 @@ func TestExpiriesWaitForSpaceOnExhaustedDisks(t *testing.T) {
 		for _, node := range c.Nodes {
 			node.SetDiskFull(true)
 		}
-		c.WaitUntil("a delete is refused", func() bool { return client.Write(tenant, "other", Write{IsDelete: true}).Code == wire.Code_CODE_DISK_FULL })
+		c.WaitUntil("a delete is refused", func() bool {
+			return client.Write(tenant, "other", Write{IsDelete: true}).Code == wire.Code_CODE_DISK_FULL
+		})
 		c.Sleep(10 * time.Second)
 		require.Equal(c, wire.Code_CODE_OK, client.Get(tenant, "key", Read{}).Code, "an expiry was written to exhausted disks")
 		c.Heal()
