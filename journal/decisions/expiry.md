@@ -40,7 +40,28 @@ With two of three clocks ahead, a key does expire before real time: by up to 173
 - A shard that never had an expiry has no flag, and never searches. Without the flag, every election would read the memtables, and all tables of earlier builds.
 - A heap that only keeps its nearest entries never ends for a million keys with one expiry: each search drops them all again. So due entries are never dropped, and the search pauses until they are deleted.
 - A key whose TTL is renewed leaves an entry for each put. Those that the cache shows to be overwritten are dropped before they count toward the rate.
-- The planned rate of 5,000 deletes a second for a node would miss 14,000 on fewer than three nodes, or with skew. It is 16,000. Leaders reserve their batches in turn, so one shard's backlog delays another by one batch.
+- A node deletes at most 5,000 keys a second, as measured below. Leaders reserve their batches in turn, so one shard's backlog delays another by one batch.
+
+## Measurements
+
+`bench parcel --nodes 6 --cores-per-node 2 --shards 40 --memory 512MiB --keys 100000 --tenants 1000 --rate 20000 --duration 15s --expiry-rounds N`, on tmpfs, with cores that other work shared at a load average of 35 to 75.
+**No run met the latency limits, with or without expiries**, so these show delays and large effects only. Each line is one pair of runs.
+
+| Expiring keys | Node's rate | Worst delay | More server CPU | Current read p99, without and with |
+| --- | --- | --- | --- | --- |
+| 14,000 a second in 16 tenants | 16,000 | 436 ms | 13% | 22 and 30 ms |
+| The same | 16,000 | 428 ms | 5% | 22 and 18 ms |
+| The same | 16,000 | 433 ms | 7% | 21 and 21 ms |
+| The same | 5,000 | 445 ms | 6% | 15 and 53 ms |
+| 14,000 a second in one tenant | 16,000 | 522 ms | 19% | 13 and 20 ms |
+| A million at once | 16,000 | 15 s | 28% | 14 and 105 ms |
+| The same | 16,000 | 14 s | 52% | 16 and 606 ms |
+| The same | 5,000 | 50 s | 25% | 21 and 31 ms |
+
+The first choice was 16,000, so that one shard could reach the goal alone. That was wrong: when all nodes ran at that rate, other tenants stalled for up to a second, from about 6 s into the burst. The cause was not found; the engine's write delay is the first suspect.
+At 5,000 that stall was absent in one run, but 14,000 a second needs leaders on at least three nodes. A rate that follows the engine's backlog could have both. The 53 ms at 5,000 comes from one second of 128 ms, which was not explained either.
+
+`BenchmarkOverwrites` without expiries took 22 to 29 µs of CPU a write before, and 23 to 34 µs after, in three alternating runs. That noise hides any difference. Such keys cost a test of the suffix's length in each decoding and compaction, and no stored byte.
 
 ## Other decisions
 

@@ -26,7 +26,7 @@ const (
 	// A leader deletes its due keys once in expiryInterval, or more often if they exceed maxExpiryBatchBytes.
 	expiryInterval, maxExpiryBatchBytes = 100 * time.Millisecond, 48 << 10
 	// maxExpiryRate bounds the deletes a second of all leaders on a node.
-	maxExpiryRate = 16_000
+	maxExpiryRate = 5_000
 	// The schedules of a node have equal shares of nodeScheduleBytes, within these limits.
 	nodeScheduleBytes, minScheduleBytes, maxScheduleBytes = 32 << 20, 16 << 10, 4 << 20
 )
