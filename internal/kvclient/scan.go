@@ -222,7 +222,7 @@ func (t *Tenant) scanRange(ctx context.Context, view readView, query *ScanQuery,
 	scanShard := func(ctx context.Context, view readView, keys keyRange) *wire.Response {
 		request := view.newRequest(wire.Operation_OPERATION_SCAN, keys.start)
 		request.EndKey, request.Limit, request.WithChecksums = keys.end, limit, view.withChecksums
-		request.Reverse, request.KeysOnly = query.IsReverse, query.IsKeysOnly
+		request.Reverse, request.KeysOnly, request.AcceptsExpiries = query.IsReverse, query.IsKeysOnly, true
 		// The consumer may already have applied an earlier scan from this cursor, and so have a key that was absent at since.
 		request.WithAllDeletes = query.Cursor != ""
 		return view.cursors.sendScan(request, func(request *wire.Request) *wire.Response { return db.sendRequest(ctx, request) })

@@ -444,9 +444,11 @@ type Request struct {
 	// A timestamp read makes an idle shard log no watermark.
 	IgnoresWatermark bool `protobuf:"varint,402,opt,name=ignores_watermark,json=ignoresWatermark,proto3" json:"ignores_watermark,omitempty"`
 	// Only in a put, from cluster version 4 on. An earlier build ignores it, so the sender first asks for accepts_bulk_writes.
-	Expiry        *Expiry `protobuf:"bytes,450,opt,name=expiry,proto3" json:"expiry,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Expiry *Expiry `protobuf:"bytes,450,opt,name=expiry,proto3" json:"expiry,omitempty"`
+	// The sender decodes Item.expires_at. Without this, a scan with checksums, which makes a copy, is refused a value with an expiry.
+	AcceptsExpiries bool `protobuf:"varint,451,opt,name=accepts_expiries,json=acceptsExpiries,proto3" json:"accepts_expiries,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
@@ -820,6 +822,13 @@ func (x *Request) GetExpiry() *Expiry {
 		return x.Expiry
 	}
 	return nil
+}
+
+func (x *Request) GetAcceptsExpiries() bool {
+	if x != nil {
+		return x.AcceptsExpiries
+	}
+	return false
 }
 
 // TransactionStep is a condition and a write on one key. Keys are distinct within a transaction.
@@ -1966,7 +1975,7 @@ var File_internal_wire_request_proto protoreflect.FileDescriptor
 
 const file_internal_wire_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/request.proto\x12\x16driftproof.internal.v1\x1a\x19internal/wire/shard.proto\x1a\x1binternal/wire/version.proto\"\xbf\x0e\n" +
+	"\x1binternal/wire/request.proto\x12\x16driftproof.internal.v1\x1a\x19internal/wire/shard.proto\x1a\x1binternal/wire/version.proto\"\xeb\x0e\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12?\n" +
 	"\toperation\x18\x02 \x01(\x0e2!.driftproof.internal.v1.OperationR\toperation\x12\x19\n" +
@@ -2025,7 +2034,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x04poll\x18\x90\x03 \x01(\v2\x1c.driftproof.internal.v1.PollR\x04poll\x12=\n" +
 	"\bevidence\x18\x91\x03 \x01(\v2 .driftproof.internal.v1.EvidenceR\bevidence\x12,\n" +
 	"\x11ignores_watermark\x18\x92\x03 \x01(\bR\x10ignoresWatermark\x127\n" +
-	"\x06expiry\x18\xc2\x03 \x01(\v2\x1e.driftproof.internal.v1.ExpiryR\x06expiryJ\x04\b\x1b\x10\x1cJ\x04\b!\x10\"\"\xa2\x02\n" +
+	"\x06expiry\x18\xc2\x03 \x01(\v2\x1e.driftproof.internal.v1.ExpiryR\x06expiry\x12*\n" +
+	"\x10accepts_expiries\x18\xc3\x03 \x01(\bR\x0facceptsExpiriesJ\x04\b\x1b\x10\x1cJ\x04\b!\x10\"\"\xa2\x02\n" +
 	"\x0fTransactionStep\x12?\n" +
 	"\toperation\x18\x01 \x01(\x0e2!.driftproof.internal.v1.OperationR\toperation\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +

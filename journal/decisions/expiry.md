@@ -67,4 +67,5 @@ At 5,000 that stall was absent in one run, but 14,000 a second needs leaders on 
 
 - `expires_at=1900000000` is a valid timestamp in 1970, and would delete the key at once. Only the years 2000 to 2149 are accepted, which excludes Unix times in all four units.
 - A node of cluster version 3 ignores the field and would keep the key forever. The client therefore asks a shard for the version before its first expiry. A backup with expiries has format 3 for the same reason.
+- The CLI of `b6f5f55` exported and backed up expiring keys without their expiries, and succeeded (found by an independent model). A later incremental backup by the new CLI passed its checksum and did not repair that, because the server computes the checksums, so the restored keys never expired. A note in the changelog was the first answer, but a forgotten scheduled job reads none. All its copies scan with checksums, so a shard now refuses such a scan if the page has an expiring value and the request lacks `accepts_expiries`. Refusing every earlier client would have broken plain reads, and clusters without expiries.
 - The checker adds, for each put with an expiry, one delete with an unknown outcome that is invoked at the earliest permitted moment. Its existing rules then find an early or returning key. It must tolerate the offsets of healthy clocks, so the scenarios check single wrong clocks without any tolerance.

@@ -24,3 +24,38 @@ func TestEarlierReleaseIsSentNoExpiry(t *testing.T) {
 	}
 	require.Empty(t, scanTenant(t, tenant))
 }
+
+func TestEarlierReleaseCopiesNoKeyWithoutItsExpiry(t *testing.T) {
+	t.Parallel()
+	earlier, key := buildRelease(t, clusterversion.Extended-1), []byte("key")
+	cluster, store := startCluster(t, localcluster.Config{NodeCount: 1})
+	tenant, err := store.CreateTenant(t.Context(), "acme")
+	require.NoError(t, err)
+	runEarlier := func(arguments ...string) error {
+		_, err := runCommand(t, earlier, addConnectionFlags(cluster, arguments...)...)
+		return err
+	}
+	incrementalBackup := []string{"backup", t.TempDir()}
+	listCopyCommands := func() [][]string {
+		return [][]string{{"export", "--tenant", "acme"}, {"export-all", t.TempDir()}, {"backup", t.TempDir()}, incrementalBackup}
+	}
+	require.NoError(t, runEarlier(incrementalBackup...))
+
+	_, err = tenant.Put(t.Context(), key, []byte("value"), client.TTL(time.Hour))
+	require.NoError(t, err)
+	for _, arguments := range listCopyCommands() {
+		require.ErrorContains(t, runEarlier(arguments...), "upgrade the CLI", "%v copied a value without its expiry", arguments)
+	}
+	require.NoError(t, runEarlier("scan", "--tenant", "acme"))
+
+	// The tombstone of an expiry is copied as an ordinary delete.
+	_, err = tenant.Put(t.Context(), key, []byte("value"))
+	require.NoError(t, err)
+	require.NoError(t, runEarlier(incrementalBackup...))
+	_, err = tenant.Put(t.Context(), key, []byte("value"), client.TTL(time.Millisecond))
+	require.NoError(t, err)
+	require.Eventually(t, func() bool { return len(scanTenant(t, tenant)) == 0 }, time.Minute, 50*time.Millisecond)
+	for _, arguments := range listCopyCommands() {
+		require.NoError(t, runEarlier(arguments...), "%v", arguments)
+	}
+}

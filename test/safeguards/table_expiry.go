@@ -25,6 +25,10 @@ var expirySafeguards = []safeguard{
 		edits: []edit{replace("case !isActive:", "case !isActive && false:")},
 	},
 	{
+		name: "E1-copy-by-earlier-client", guard: test{"test/compatibility", "TestEarlierReleaseCopiesNoKeyWithoutItsExpiry"}, expected: `copied a value without its expiry`,
+		edits: []edit{replace("!request.AcceptsExpiries", "false")},
+	},
+	{
 		name: "E2-majority-of-clocks", guard: inSimulation("TestWrongClocksAndTimestampsExpireNothingEarly/fast_leader"), expected: earlyExpiry,
 		edits: []edit{replace("readClock(other) >= clock", "true")},
 	},

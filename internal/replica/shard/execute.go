@@ -3,6 +3,7 @@ package shard
 import (
 	"bytes"
 	"cmp"
+	"slices"
 
 	"github.com/driftproof/driftproof/internal/base/hlc"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
@@ -160,6 +161,11 @@ func (read Read) fetchScanPage(reader *mvcc.Reader) (response *wire.Response, er
 	} else {
 		response.Items, response.ResumeKey, err = reader.ScanPage(span, options)
 	}
+	// safeguard: E1-copy-by-earlier-client
+	if request.WithChecksums && !request.AcceptsExpiries && slices.ContainsFunc(response.Items, isExpiringValue) {
+		return wire.Refusef(wire.Code_CODE_INVALID_ARGUMENT,
+			"tenant %d has keys with an expiry, which this client would copy without it; upgrade the CLI or the Go client", request.TenantId), err
+	}
 	// These are the checks of Execute. A page that fails them may have missed versions.
 	if request.WithChecksums && err == nil && read.view.IsValid() && !read.isRefused() {
 		reader.CacheChecksums(&checksums)
@@ -170,6 +176,8 @@ func (read Read) fetchScanPage(reader *mvcc.Reader) (response *wire.Response, er
 	}
 	return response, err
 }
+
+func isExpiringValue(item *wire.Item) bool { return item.ExpiresAt != 0 && !item.Deleted }
 
 func (read Read) describeVersion(version mvcc.Version) *wire.Response {
 	response := &wire.Response{Timestamp: uint64(read.Timestamp)}
