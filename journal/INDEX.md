@@ -7,9 +7,11 @@
 - [Atomic batches and key groups](decisions/atomic-batches.md)
 - [Proving that an incremental backup continues its base](decisions/backup-continuity.md)
 - [One batching rule](decisions/batching-rule.md)
+- [Loading at a rate that grows with the nodes](decisions/bulk-loading.md)
 - [Cached tenant names](decisions/cached-names.md)
 - [Catalog transactions and tenant deletion](decisions/catalog-transactions.md)
 - [Renewing ceilings: in the log, or per node pair](decisions/ceiling-renewal.md)
+- [Finding the changes without visiting every key](decisions/change-iterator.md)
 - [Chaos on real processes](decisions/chaos.md)
 - [A scheduler for the CI](decisions/ci-scheduler.md)
 - [Batching calls in the client](decisions/client-batching.md)
@@ -18,22 +20,29 @@
 - [Clocks and ceilings](decisions/clocks-and-ceilings.md)
 - [Whose clock counts, and what happens after an error](decisions/cluster-time.md)
 - [Cluster version](decisions/cluster-version.md)
+- [Compactions that fit on a full disk](decisions/compactions-on-a-full-disk.md)
 - [Connection limits](decisions/connection-limits.md)
 - [A node in a container](decisions/containers.md)
+- [Large values count against the window over time](decisions/debt-of-large-values.md)
 - [One allocator of disk space, and a pause for full followers](decisions/disk-space-allocator.md)
 - [Disk errors in Pebble's background work](decisions/engine-disk-errors.md)
 - [Snapshots that hold only what they see](decisions/exact-snapshots.md)
+- [Expiring keys by a tombstone from the leader](decisions/expiry.md)
 - [Export, import, backup and restore](decisions/export-and-backup.md)
 - [Telling a complete export from other input](decisions/export-markers.md)
 - [Fair queueing between tenants](decisions/fair-queueing.md)
+- [A leader reads old entries on another task](decisions/fetching-log-entries.md)
 - [Finding garbage, and scanning past it](decisions/garbage-index.md)
 - [A stop that fails no request](decisions/graceful-stop.md)
 - [One health state](decisions/health-state.md)
 - [Checking a history by its timestamps](decisions/history-checker.md)
 - [An idempotency key without a tenant ID, after the name's re-creation](decisions/idempotency-keys-by-name.md)
 - [IDs after a rollback of all disks](decisions/ids-after-a-rollback.md)
+- [The cost of a request before the store](decisions/interface-cost.md)
+- [One node admits a large batch](decisions/large-batch-admission.md)
 - [`parcel` with 6.5 KiB values](decisions/large-values.md)
 - [Modelling the lease protocol](decisions/lease-model.md)
+- [A slow upload lends its memory](decisions/lending-upload-memory.md)
 - [The load generator's cost and isolation](decisions/load-generator.md)
 - [A returning node catches up from the log](decisions/log-retention.md)
 - [Lost and displaced nodes](decisions/lost-and-displaced-nodes.md)
@@ -41,18 +50,24 @@
 - [Staying within `--memory`](decisions/memory-limit.md)
 - [A move has a deadline for progress, and optional work yields to a recovery](decisions/move-operator.md)
 - [Injecting network faults](decisions/network-fault-injection.md)
+- [A larger cache of newest versions, without pointers](decisions/newest-version-cache.md)
 - [Node identity and discovery](decisions/node-identity-and-discovery.md)
 - [Only builds of cluster version 3 and later run beside this one](decisions/oldest-peer.md)
 - [An overloaded shard could not split](decisions/overloaded-shards.md)
+- [Packets between nodes at the fleet's rate](decisions/packets-between-nodes.md)
 - [The node-to-node transport](decisions/peer-transport.md)
+- [Balancing by measured speed, which lost](decisions/placement-by-capacity.md)
 - [Placement by cost and benefit](decisions/placement-cost-and-benefit.md)
 - [Relieving a hot range](decisions/placement-hot-ranges.md)
 - [Placing replicas and leaders](decisions/placement.md)
 - [The HTTP, gRPC and command-line layers](decisions/public-interfaces.md)
 - [The Raft log: write path and recovery](decisions/raft-log.md)
+- [Deleting a range by ordinary tombstones](decisions/range-deletion.md)
 - [Rate limits and monitoring](decisions/rate-limits-and-monitoring.md)
 - [Confirming current reads by probes between nodes](decisions/read-probes.md)
+- [Large reads without a gate on the heap](decisions/reads-of-large-values.md)
 - [Rebuilding a shard that has lost its majority](decisions/rebuild.md)
+- [Relieving the senders during a catch-up gained nothing measurable](decisions/recovery-under-load.md)
 - [The request path, one change at a time](decisions/request-path.md)
 - [Modelling the restart rule](decisions/restart-model.md)
 - [Restarting on a disk that may be old](decisions/restart-recovery.md)
@@ -76,14 +91,18 @@
 - [A maximum age for a node's token table](decisions/token-table-age.md)
 - [One node holds all shards until there are three](decisions/unreplicated-clusters.md)
 - [Writing a large value once](decisions/value-files.md)
+- [A watch is a long-polling read](decisions/watch.md)
+- [Rounds for reads, and fewer for writes](decisions/write-rounds.md)
 
 ## Measurements
 
 - [Two hours under faults](measurements/duration.md)
 - [The peak rate on 15 to 600 machines](measurements/fleet-peak.md)
 - [Running on 15 to 600 machines](measurements/fleet.md)
+- [Overload, and floods of large and slow requests](measurements/floods-of-large-values.md)
 - [Go's garbage collector](measurements/go-garbage-collector.md)
 - [Gaps outside the main workload](measurements/interfaces-and-patterns.md)
+- [A profile of large values, and the delay of bulk loads](measurements/large-values-profile.md)
 - [Long runs of the checks](measurements/long-runs.md)
 - [Tail latency on one core](measurements/one-core-latency.md)
 - [Throughput on one core](measurements/one-core-throughput.md)
@@ -92,16 +111,20 @@
 - [The latency of one put](measurements/put-latency.md)
 - [Where the tails of current reads come from](measurements/read-tails.md)
 - [Large values on lightly loaded machines](measurements/real-shape.md)
+- [The stalls after an overload](measurements/recovery-from-overload.md)
 - [Results of 11d02b0](measurements/results-of-11d02b0.md)
 - [The storage engine's share of the main job](measurements/storage-cpu.md)
+- [Structural options for the storage engine](measurements/storage-structure.md)
 - [Pebble settings and the return of disk space](measurements/storage-tuning.md)
 - [The cost of a stored write](measurements/storage-write-cost.md)
 - [The size of a sweep](measurements/sweep-size.md)
 - [The tails of `parcel`](measurements/tail-latency.md)
+- [A zone's loss and return under load](measurements/zone-failure.md)
 
 ## Reviews
 
 - [Review of the tests that changed for cluster version 4](reviews/changed-tests-of-cluster-version-4.md)
+- [Review of the tests that changed with watches, bulk writes and full disks](reviews/changed-tests-of-watches-and-full-disks.md)
 - [What a node deletes, and on what evidence](reviews/deletion-audit.md)
 - [Design review](reviews/design-review.md)
 - [Checks that failed now and then](reviews/flaky-checks.md)
@@ -136,6 +159,7 @@
 - [A brief fault promoted a learner that had been refused](bugs/brief-fault-promotes-a-learner.md)
 - [A backup failed on a slow link with a buffer](bugs/buffered-link-fails-backup.md)
 - [Bulk commands failed although they made progress](bugs/bulk-commands-on-slow-links.md)
+- [Repeated bulk writes stalled a worker](bugs/bulk-retries-stall-the-worker.md)
 - [A shrinking catalog removed a voter that its majority needed](bugs/catalog-shrinks-without-a-live-majority.md)
 - [The catalog lost a zone, or had its majority in one](bugs/catalog-zones.md)
 - [A nearly full follower exits while it catches up on small values](bugs/catch-up-compactions-exhaust-disk.md)
@@ -166,10 +190,12 @@
 - [The decommission of a node with a stalled disk never completed](bugs/decommission-of-a-stalled-node.md)
 - [A decommission named no cause for its last minute](bugs/decommission-wait-without-cause.md)
 - [A decommission waited for a slow learner beside a healthy target](bugs/decommission-waits-for-a-slow-learner.md)
+- [A deeper level 0 kept a full disk from being freed](bugs/deep-level-0-keeps-a-disk-full.md)
 - [One stalled upload deferred its tenant's fast batches for minutes](bugs/deferral-renews-itself.md)
 - [A delayed `drain` undid a later `undrain`](bugs/delayed-node-mode.md)
 - [A delayed registration displaced a rejoined node](bugs/delayed-registration.md)
 - [About 55 MiB of a deleted tenant remained beside light writes](bugs/deleted-tenant-beside-light-writes.md)
+- [Deletes exhausted full disks](bugs/deletes-exhaust-full-disks.md)
 - [A deposed controller gave an outdated status and shard list](bugs/deposed-controller-status.md)
 - [Some disk errors ended in a panic](bugs/disk-error-panics.md)
 - [A stalled disk blocked `/metrics`](bugs/disk-stall-blocks-metrics.md)
@@ -197,6 +223,7 @@
 - [One tenant's forwarded batches made another's puts time out](bugs/forwarded-batch-blocks-other-tenants.md)
 - [One tenant's forwarded gets made healthy nodes refuse all tokens](bugs/forwarded-gets-delay-node-calls.md)
 - [A full disk kept a tenth of its values as garbage](bugs/full-disk-keeps-garbage.md)
+- [A full follower that could not be removed stayed full](bugs/full-follower-that-cannot-be-removed.md)
 - [A node that was down with a full disk never freed its space](bugs/full-node-refuses-snapshots.md)
 - [The Go client kept buffers, and hid a cancellation](bugs/go-client-contract.md)
 - [Writes to key groups stalled after each change of leader](bugs/group-writes-stall-after-leader-change.md)
@@ -227,7 +254,7 @@
 - [An isolated node accepted a revoked token without end](bugs/isolated-node-accepts-revoked-token.md)
 - [A node that refused every token reported that it was ready](bugs/isolated-node-reports-ready.md)
 - [The certificate alert missed an issuer's expiry](bugs/issuer-expiry.md)
-- [A key group can exceed its size limit (open)](bugs/key-group-overshoot.md)
+- [A key group could exceed its size limit](bugs/key-group-overshoot.md)
 - [A directory above 64 MiB locked out every Go client](bugs/large-directory.md)
 - [Large puts blocked all requests between two nodes](bugs/large-request-stream.md)
 - [Large values make a shard split down to one key each](bugs/large-values-split-shards.md)
@@ -337,6 +364,7 @@
 - [Copies of large values restarted without end on a slow link](bugs/slow-copy-restarts.md)
 - [A slow disk made `declare-lost` and `rebuild` fail](bugs/slow-disk-blocked-declarations.md)
 - [Slow downloads above the memory budget abort each other](bugs/slow-downloads-abort-each-other.md)
+- [A restarted node on a slow machine takes over a minute to regain its leaderships](bugs/slow-leader-count-balancing.md)
 - [On slow links, a node that had been away never rejoined its data shards](bugs/slow-links-keep-peer-excluded.md)
 - [A slow peer did not contest a wrong clock at a start](bugs/slow-peer-does-not-contest-boot-clock.md)
 - [Slow transfers kept others from the memory for large data](bugs/slow-transfers-fill-a-queue.md)
@@ -407,4 +435,5 @@
 - [Two volumes that return at once hide the replicas of a shard (open)](bugs/volumes-hide-replicas.md)
 - [One tenant's waiting gRPC puts used up the small share](bugs/waiting-puts-use-up-the-small-share.md)
 - [A revoked token read and wrote through requests that waited](bugs/waiting-request-outlives-token.md)
+- [Watches stalled under a rate limit, lost a hold, ignored a restore and blocked writes](bugs/watch-first-users.md)
 - [Two wrong clocks were reported as overload](bugs/wrong-clocks-reported-as-overload.md)

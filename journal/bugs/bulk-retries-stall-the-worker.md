@@ -6,3 +6,5 @@
 With four entries in flight, one cycle could look up 131,000 keys. The calls then timed out and were repeated.
 
 **Fix.** An entry also closes at 512 steps. The stall was seen once, and has no test of its own.
+
+**The cause is unconfirmed.** With and without the fix, two runs of that test under the race detector on one core each passed in 18 to 21 s. A stall of the shared disk or of the engine would look the same.

@@ -37,6 +37,9 @@ Eighteen nodes of one core at 8,000, three alternating runs of 12 s on that mach
 | 0.8, 0.8 | 92, 96, 96 | 4.9, 4.7, 4.9 | 69, 10.8, 12.5 | 100, 22.8, 17.7 |
 | 0.5, 1.5 | 103, 110, 106 | 3.9, 4.2, 4.0 | 10.1, 12.2, 11.0 | 14.1, 18.9, 15.7 |
 
+At 9,000 a core, three full-length runs of six nodes against `b6f5f55` took 81, 72 and 76 µs against 84, 71 and 73. So all changes since that release together have lowered the latency and **not the CPU time**.
+An earlier build met the limits at 6,000 a core, with a read p50 of 4.7 to 4.8 ms, a p99 of 9.2 to 9.7 and 85 to 91 µs. `b6f5f55` had 6.9 to 7.5, 12.8 to 14.7 and 86 to 93.
+
 ## Choice
 
 **0.5 and 1.5 ms are kept, for 0.3 to 0.9 ms of a read's median. They save no CPU time, and cost 12% on the eighteen nodes.** The shorter rounds spend what the write rounds save.
