@@ -76,7 +76,7 @@ func testHTTPBadInput(t *testing.T, api *httpClient) {
 		{"PUT", path + "/keys/" + strings.Repeat("k", maxKeyBytes+1), "x", nil, "too_large", "4096"},
 		{"PUT", key, strings.Repeat("v", maxValueBytes+1), nil, "too_large", "4194304"},
 		{"PUT", key + "?at=5", "x", nil, invalid, `"at"`},
-		{"PUT", key + "?ttl=1h", strings.Repeat("v", maxValueBytes), nil, invalid, `"ttl"`},
+		{"PUT", key + "?lifetime=1h", strings.Repeat("v", maxValueBytes), nil, invalid, `"lifetime"`},
 		{"PUT", key + "?%zz", "x", nil, invalid, "query"},
 		{"PUT", key + "?tenant_id=", "x", nil, invalid, "tenant_id"},
 		{"PUT", key + "?tenant_id=0", "x", nil, "tenant_not_found", "tenant_id"},

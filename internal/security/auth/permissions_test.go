@@ -22,9 +22,10 @@ var unrestrictedFields = map[protoreflect.Name]string{
 		request_id first_attempt is_first_attempt condition expected_timestamp checks_fence_first
 		require_quorum allow_lease allow_follower max_value_bytes history_before
 		omit_other_nodes end_key limit since reverse keys_only usage_only with_checksums with_all_deletes
-		checked_keys reader_id hold_ms poll evidence ignores_watermark
+		checked_keys reader_id hold_ms poll evidence ignores_watermark expiry accepts_expiries
 		resolved`, // authorizeRequest clears resolved for a tenant's token.
-	"TransactionStep":       "operation key value condition expected_timestamp",
+	"TransactionStep":       "operation key value condition expected_timestamp expiry",
+	"Expiry":                "ttl_ms timestamp",
 	"Poll":                  "wait_ms max_bytes is_initial_scan spans_tenants", // findRequestAccess restricts spans_tenants.
 	"Evidence":              "lineage_id applied_timestamp timestamp",
 	"CheckedKey":            "key since",
