@@ -137,9 +137,14 @@ func (e *election) getCampaignDelay() time.Duration {
 }
 
 // postponeCampaign leaves another candidate the time for its own syncs and for those of its voters.
-func (e *election) postponeCampaign() {
+func (e *election) postponeCampaign() { e.postponeCampaignBy(2 * campaignTimeout) }
+
+// awaitSuccessor also allows for the append that a leader's successor may need before it can campaign.
+func (e *election) awaitSuccessor() { e.postponeCampaignBy(3 * campaignTimeout) }
+
+func (e *election) postponeCampaignBy(delay time.Duration) {
 	conditions := e.member.host.Conditions()
-	e.campaignAt = max(e.campaignAt, conditions.Now.Monotonic+2*campaignTimeout+2*conditions.Peers.RoundTrip)
+	e.campaignAt = max(e.campaignAt, conditions.Now.Monotonic+delay+2*conditions.Peers.RoundTrip)
 	e.awaitedSyncCount = max(e.awaitedSyncCount, syncsPerExchange)
 }
 

@@ -103,7 +103,7 @@ func (b binding) receiveRelease(from keyspace.NodeID, release *wire.Release) {
 	}
 	// safeguard: fix-transfer-election
 	if release.HasSuccessor {
-		b.member.election.postponeCampaign() // A second candidate could split the vote.
+		b.member.election.awaitSuccessor() // A second candidate could split the vote.
 	}
 	b.member.election.stepDeferredVote()
 }
