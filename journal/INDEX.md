@@ -398,6 +398,7 @@
 - [A gRPC connection that read steadily was closed as stalled](bugs/steady-grpc-reader-closed.md)
 - [SIGTERM did not wait while another voter was down](bugs/stop-beside-a-down-voter.md)
 - [`rebuild` and `declare-lost` counted members that did not exist](bugs/survey-counted-absent-members.md)
+- [A sweep of a full disk can stop without space](bugs/sweep-without-space.md)
 - [One tenant took all control tasks](bugs/tenant-control-tasks.md)
 - [One tenant's handshakes kept peers and other tenants out](bugs/tenant-handshakes-block-peers.md)
 - [One tenant could hold all memory for large requests](bugs/tenant-holds-large-memory.md)

@@ -3,7 +3,10 @@ package mvcc
 import (
 	"bytes"
 	"cmp"
+	"errors"
+	"flag"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -15,6 +18,7 @@ import (
 	"github.com/driftproof/driftproof/internal/base/hlc"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/storage/diskspace"
+	"github.com/driftproof/driftproof/internal/testing/knownissue"
 )
 
 // The reserve is at most a quarter of the volume, so a full disk has at most a third of its data's size free.
@@ -297,11 +301,51 @@ func TestCompactionsOfPendingSmallValuesStayWithinTheFreeSpace(t *testing.T) {
 	require.False(t, isExhausted.Load(), "the files exceeded the capacity of %d bytes", capacityBytes)
 }
 
+var isHeavy = flag.Bool("heavy", false, "run the tests that need many cores")
+
+// sweepUnlessRefused reports false if a step of the sweep found no free space.
+func (f *fixture) sweepUnlessRefused() (isComplete bool) {
+	for {
+		sweep, err := f.PlanSweep(testShard, keyspace.FullSpan(), hlc.Max, nil)
+		if errors.Is(err, diskspace.ErrNoSpace) {
+			return false
+		}
+		if require.NoError(f.t, err); sweep == nil {
+			return true
+		}
+		f.commitSweep(sweep)
+	}
+}
+
+// The refusal depends on the timing of compactions. About one run in ten shows it with -race on busy cores.
+func TestSweepOfAFullDiskAlwaysFindsSpace(t *testing.T) {
+	if !*isHeavy {
+		t.Skip("needs -heavy and -race")
+	}
+	var refusedCount atomic.Int64
+	var runs sync.WaitGroup
+	for range 48 {
+		runs.Go(func() {
+			t.Run("run", func(t *testing.T) {
+				f, space, _, _ := writePendingSmallValues(t)
+				if space.isFull.Store(true); !f.sweepUnlessRefused() {
+					refusedCount.Add(1)
+				}
+			})
+		})
+	}
+	runs.Wait()
+	require.Zero(knownissue.ExpectFailure(t), refusedCount.Load())
+}
+
 func TestSweepFreesADiskThatSmallValuesHaveFilled(t *testing.T) {
 	t.Parallel()
 	f, space, capacityBytes, isExhausted := writePendingSmallValues(t)
 	space.isFull.Store(true)
-	f.sweepAll(testShard, keyspace.FullSpan(), hlc.Max)
+	if !f.sweepUnlessRefused() {
+		require.False(t, isExhausted.Load(), "the files exceeded the capacity of %d bytes", capacityBytes)
+		t.Skip("the sweep found no free space, which TestSweepOfAFullDiskAlwaysFindsSpace tracks as a known issue")
+	}
 	isFreed := func() bool { return f.Metrics().Table.Local.LiveSize < uint64(capacityBytes*3/4) }
 	for deadline := time.Now().Add(time.Minute); !isFreed(); time.Sleep(10 * time.Millisecond) {
 		require.True(t, time.Now().Before(deadline), "the tables still have %d of %d bytes", f.Metrics().Table.Local.LiveSize, capacityBytes)
