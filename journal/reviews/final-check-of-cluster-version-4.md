@@ -57,7 +57,7 @@ A tenant above its quota of stored bytes can write again for about 2 s after a s
 The controller drops a shard's sizes when its span changes, so the sum falls below the quota until the next measurement. The manual said only that refusals begin later.
 
 To reproduce it, write 4 MB to a tenant with a quota of 1 MiB, wait for `limit_exceeded`, and run `cluster split`. Puts succeeded for 1.8 and 1.9 s after two splits, and for 2.3 s after a full stop.
-Without a split, they stayed refused. Keeping the old size would count keys twice, which [the design](../decisions/quotas.md) avoids, so it is a [known issue](../../KNOWN_ISSUES.md), and the manual states it.
+Without a split, they stayed refused. Keeping the old size would count keys twice, which [the design](../decisions/quotas.md) avoids, so it is a [known issue](../../README.md#known-issues), and the manual states it.
 
 ## Errors of the harness
 

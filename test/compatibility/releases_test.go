@@ -33,9 +33,10 @@ type release struct {
 
 // releases gets a row before the first change after a release. `go test -v -run TestSchema` prints the digest.
 var releases = map[clusterversion.Version]release{
-	clusterversion.Legacy:  {commit: "11d02b0", schemaDigest: "8908fa88e95899c6"},
-	clusterversion.Initial: {commit: "457dfda", schemaDigest: "d88d700097b3b4a3"},
-	clusterversion.Fenced:  {commit: "b6f5f55", schemaDigest: "0ffb96587ca6413c"},
+	clusterversion.Legacy:   {commit: "11d02b0", schemaDigest: "8908fa88e95899c6"},
+	clusterversion.Initial:  {commit: "457dfda", schemaDigest: "d88d700097b3b4a3"},
+	clusterversion.Fenced:   {commit: "b6f5f55", schemaDigest: "0ffb96587ca6413c"},
+	clusterversion.Extended: {commit: "4d6a9338", schemaDigest: "18e7d4a3ad1419cc"},
 }
 
 // listSchemaFiles returns the compiled .proto files of package wire, which have no comments.

@@ -28,11 +28,13 @@ const (
 	Fenced Version = 3
 	// Extended adds the messages and records that CHANGELOG.md lists for cluster version 4.
 	Extended Version = 4
+	// Guarded adds the preconditions and fences that CHANGELOG.md lists for cluster version 5.
+	Guarded Version = 5
 
 	oldest = Initial
 	// oldestPeer is the version that every other node's build must support, even while an earlier one is active.
 	oldestPeer = Fenced
-	latest     = Extended
+	latest     = Guarded
 )
 
 // supportsNextVersion is set to "true" by the linker for upgrade tests. The additional version has no feature.

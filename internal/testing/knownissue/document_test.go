@@ -53,9 +53,9 @@ func isMarked(function *ast.FuncDecl) bool {
 }
 
 func TestKnownIssuesListsExactlyTheMarkedTests(t *testing.T) {
-	document, err := os.ReadFile(filepath.Join(repositoryRoot, "KNOWN_ISSUES.md"))
+	document, err := os.ReadFile(filepath.Join(repositoryRoot, "README.md"))
 	require.NoError(t, err)
 	listed := regexp.MustCompile(`\bTest[A-Z]\w*`).FindAllString(string(document), -1)
 	slices.Sort(listed)
-	require.ElementsMatch(t, slices.Compact(listed), listMarkedFunctions(t), "list A is KNOWN_ISSUES.md, and list B the marked tests")
+	require.ElementsMatch(t, slices.Compact(listed), listMarkedFunctions(t), "list A is README.md, and list B the marked tests")
 }

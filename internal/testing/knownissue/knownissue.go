@@ -20,7 +20,7 @@ func ExpectFailure(t testing.TB) require.TestingT {
 	t.Cleanup(func() {
 		t.Helper()
 		if !expected.hasFailed.Load() {
-			t.Errorf("the assertion marked with ExpectFailure did not fail; if the bug is fixed, remove the mark and its row in KNOWN_ISSUES.md")
+			t.Errorf("the assertion marked with ExpectFailure did not fail; if the bug is fixed, remove the mark and its row in README.md")
 		}
 	})
 	return expected
