@@ -78,7 +78,7 @@ func measureRequest(request *wire.Request, response *wire.Response, storageTime 
 	for _, item := range response.Items {
 		byteCount += len(item.Key) + len(item.Value)
 	}
-	if response.Code == wire.Code_CODE_OK && (request.IsWrite() || request.Operation == wire.Operation_OPERATION_PREPARE) {
+	if response.Code == wire.Code_CODE_OK && request.MayStore() {
 		return byteCount, writeCost + time.Duration(len(request.Steps))*stepCost + time.Duration(byteCount)*writtenByteCost
 	}
 	return byteCount, readCost + time.Duration(byteCount)*readByteCost + storageTime

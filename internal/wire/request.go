@@ -19,27 +19,54 @@ const (
 	MaxWriteHold = 100 * time.Millisecond
 )
 
-// IsSheddable reports whether an overloaded node may refuse the request. The catalog's and
-// administrative requests are exempt, because cleanup and rebalancing must continue under overload.
+// IsSheddable reports whether an overloaded node may queue or refuse the request.
 func (r *Request) IsSheddable() bool {
-	return r.TenantId != uint64(keyspace.CatalogTenant) && (r.Operation <= Operation_OPERATION_READ_TIMESTAMP || r.IsWrite() || r.Operation == Operation_OPERATION_POLL)
+	return r.TenantId != uint64(keyspace.CatalogTenant) && r.Operation.GetProperties().Cost != CostExempt
 }
 
 // IsRateLimited reports whether the request counts toward its tenant's rate limit. A timestamp read
 // only names the first tenant of its span, and may be part of a snapshot of the whole cluster,
 // unless it checks the keys of a multi-get. The same holds for a poll that spans tenants. The writes of a rollback are an operator's.
 func (r *Request) IsRateLimited() bool {
-	return r.IsSheddable() && (r.Operation != Operation_OPERATION_READ_TIMESTAMP || len(r.CheckedKeys) > 0) && !r.Poll.GetSpansTenants() && !r.SkipsChangedKeys
+	return r.TenantId != uint64(keyspace.CatalogTenant) && r.Operation.GetProperties().Cost == CostTenant &&
+		(r.Operation != Operation_OPERATION_READ_TIMESTAMP || len(r.CheckedKeys) > 0) && !r.Poll.GetSpansTenants() && !r.SkipsChangedKeys
 }
 
-// IsWrite reports whether the request is a put, a delete, an atomic batch, a bulk write or a transaction.
-func (r *Request) IsWrite() bool {
-	return r.Operation == Operation_OPERATION_PUT || r.Operation == Operation_OPERATION_DELETE || r.Operation == Operation_OPERATION_ATOMIC_BATCH ||
-		r.Operation == Operation_OPERATION_BULK_WRITE || r.Operation == Operation_OPERATION_TRANSACT
+// IsWrite reports whether the request has EffectWrite.
+func (r *Request) IsWrite() bool { return r.Operation.GetProperties().Effect == EffectWrite }
+
+// IsRead reports whether the request has EffectRead.
+func (r *Request) IsRead() bool { return r.Operation.GetProperties().Effect == EffectRead }
+
+// MayStore reports whether the request has EffectStore or EffectWrite.
+func (r *Request) MayStore() bool { return r.Operation.GetProperties().Effect <= EffectWrite }
+
+// WrittenBytes measures the keys and values of puts, and the keys of deletes.
+type WrittenBytes struct{ PutBytes, DeleteBytes int }
+
+// Add counts the put or delete of key, and ignores any other operation.
+func (w *WrittenBytes) Add(operation Operation, key, value []byte) {
+	switch operation {
+	case Operation_OPERATION_PUT:
+		w.PutBytes += len(key) + len(value)
+	case Operation_OPERATION_DELETE:
+		w.DeleteBytes += len(key)
+	}
 }
 
-// MayPut reports whether the request is a put, or has steps.
-func (r *Request) MayPut() bool { return r.Operation == Operation_OPERATION_PUT || len(r.Steps) > 0 }
+// MeasureWrites measures the request and its first stepCount steps. It returns zeros unless MayStore.
+func (r *Request) MeasureWrites(stepCount int) (written WrittenBytes) {
+	if r.MayStore() {
+		written.Add(r.Operation, r.Key, r.Value)
+		for _, step := range r.Steps[:stepCount] {
+			written.Add(step.Operation, step.Key, step.Value)
+		}
+	}
+	return written
+}
+
+// HasPut reports whether the request may store a value.
+func (r *Request) HasPut() bool { return r.MeasureWrites(len(r.Steps)).PutBytes > 0 }
 
 // MeasurePayload returns the bytes of the value, of the keys and values of the steps, of the checked keys and of the ranges.
 func (r *Request) MeasurePayload() int {

@@ -35,7 +35,7 @@ var securitySafeguards = []safeguard{
 	},
 	{
 		name: "quota-spares-reads", guard: inSimulation("TestWriteQuotaIsSharedByNodesAndRefusesNoRead"), expected: "a read was refused",
-		edits: []edit{replace("request.MayPut()", "false")},
+		edits: []edit{replace("request.MayStore()", "false")},
 	},
 	{
 		name: "tokens-in-cut-off-group", guard: test{"internal/security/auth", "TestCutOffGroupRefusesTokensAtTheMaximumTableAge"}, expected: acceptedRevokedToken,

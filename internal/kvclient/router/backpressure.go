@@ -24,8 +24,8 @@ const (
 // A refusal may be due to the tenant's rate limit, so it is not repeated for a request that is exempt from that.
 type backpressure struct {
 	// slots are indexed by a hash of shard and tenant. A collision only drops a suppression.
-	// Puts have their own, so that a quota of written bytes suppresses no read.
-	slots, putSlots [1024]atomic.Pointer[suppression]
+	// Writes have their own, so that a quota of written bytes suppresses no read.
+	slots, writeSlots [1024]atomic.Pointer[suppression]
 }
 
 type suppression struct {
@@ -41,8 +41,8 @@ type suppression struct {
 func (b *backpressure) getSlot(request *wire.Request) *atomic.Pointer[suppression] {
 	index := (request.ShardId*31 + request.TenantId) % uint64(len(b.slots))
 	// safeguard: quota-spares-reads
-	if request.MayPut() {
-		return &b.putSlots[index]
+	if request.MayStore() {
+		return &b.writeSlots[index]
 	}
 	return &b.slots[index]
 }

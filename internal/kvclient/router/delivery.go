@@ -38,19 +38,12 @@ const (
 )
 
 func classifyOperation(operation wire.Operation) retryClass {
-	switch operation {
-	case wire.Operation_OPERATION_GET, wire.Operation_OPERATION_SCAN, wire.Operation_OPERATION_HISTORY,
-		wire.Operation_OPERATION_READ_TIMESTAMP, wire.Operation_OPERATION_CHECKSUM, wire.Operation_OPERATION_SURVEY_STATUS,
-		wire.Operation_OPERATION_DIRECTORY, wire.Operation_OPERATION_PING, wire.Operation_OPERATION_SCAN_APPLIED_CATALOG, wire.Operation_OPERATION_POLL,
-		wire.Operation_OPERATION_ADMIT, wire.Operation_OPERATION_GET_DECISION, wire.Operation_OPERATION_DIAGNOSE:
+	switch properties := operation.GetProperties(); {
+	case properties.Effect == wire.EffectRead || properties.Effect == wire.EffectNone:
 		return classReadOnly
-	case wire.Operation_OPERATION_PUT, wire.Operation_OPERATION_DELETE, wire.Operation_OPERATION_ATOMIC_BATCH, wire.Operation_OPERATION_BULK_WRITE,
-		wire.Operation_OPERATION_TRANSACT:
+	case properties.Effect == wire.EffectWrite:
 		return classDeduplicated
-	case wire.Operation_OPERATION_FENCE, wire.Operation_OPERATION_CHANGE_REPLICAS,
-		wire.Operation_OPERATION_TRANSFER_LEADER, wire.Operation_OPERATION_CONTROL, wire.Operation_OPERATION_DECLARE_LOST,
-		wire.Operation_OPERATION_SPLIT, wire.Operation_OPERATION_MERGE, wire.Operation_OPERATION_REBUILD, wire.Operation_OPERATION_TOKEN,
-		wire.Operation_OPERATION_RESOLVE, wire.Operation_OPERATION_REMOVE_DECISION, wire.Operation_OPERATION_RESTORE_TASK:
+	case properties.IsIdempotent:
 		return classIdempotent
 	default:
 		return classUnrepeatable

@@ -29,23 +29,12 @@ type byteBucket struct {
 	offeredBytes uint64
 }
 
-func measurePut(operation wire.Operation, key, value []byte) int {
-	if operation != wire.Operation_OPERATION_PUT {
-		return 0
-	}
-	return len(key) + len(value)
-}
-
 // measurePuts returns the bytes of the puts in request and its first stepCount steps, or 0 if request is exempt from the limit.
 func measurePuts(request *wire.Request, stepCount int) int {
 	if !request.IsRateLimited() {
 		return 0
 	}
-	byteCount := measurePut(request.Operation, request.Key, request.Value)
-	for _, step := range request.Steps[:stepCount] {
-		byteCount += measurePut(step.Operation, step.Key, step.Value)
-	}
-	return byteCount
+	return request.MeasureWrites(stepCount).PutBytes
 }
 
 func (b *byteBucket) getQuota() Quota {
@@ -59,9 +48,10 @@ func (b *byteBucket) getQuota() Quota {
 
 // limitSteps is tokenBucket.limitSteps for bytes. It includes the step that reaches one second's worth.
 func (b *byteBucket) limitSteps(request *wire.Request) int {
-	if remainingBytes := b.getQuota().WriteRate; remainingBytes > 0 && request.Operation == wire.Operation_OPERATION_BULK_WRITE && request.IsRateLimited() {
+	if rate := b.getQuota().WriteRate; rate > 0 && request.Operation == wire.Operation_OPERATION_BULK_WRITE && request.IsRateLimited() {
+		var written wire.WrittenBytes
 		for index, step := range request.Steps {
-			if remainingBytes -= float64(measurePut(step.Operation, step.Key, step.Value)); remainingBytes <= 0 {
+			if written.Add(step.Operation, step.Key, step.Value); float64(written.PutBytes) >= rate {
 				return index + 1
 			}
 		}

@@ -27,9 +27,9 @@ func (l *rateLimiter) getByteBuckets() map[keyspace.TenantID]*byteBucket {
 	return nil
 }
 
-// findByteBucket returns nil for a tenant without a quota, and for a request without a put.
+// findByteBucket returns nil for a tenant without a quota, and for a request that stores nothing.
 func (l *rateLimiter) findByteBucket(request *wire.Request) *byteBucket {
-	if !request.MayPut() {
+	if !request.MayStore() {
 		return nil
 	}
 	return l.getByteBuckets()[keyspace.TenantID(request.TenantId)]

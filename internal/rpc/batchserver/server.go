@@ -234,7 +234,7 @@ func (s *serverStream) submitBatch(requests []*wire.Request, batch *activeBatch)
 		default:
 			s.activeCount++
 			admitted = append(admitted, request)
-			if (request.IsSheddable() && !request.IsWrite()) || request.IsList() {
+			if (request.IsSheddable() && request.IsRead()) || request.IsList() {
 				batch.reads = append(slices.Grow(batch.reads, len(requests)-index), request)
 			}
 		}
