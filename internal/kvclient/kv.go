@@ -53,8 +53,12 @@ func NewWithFallback(router *router.Router, runtime task.Runtime, listPastTenant
 // requestPool recycles requests, which are otherwise half of the bytes that a put allocates.
 var requestPool = sync.Pool{New: func() any { return &wire.Request{} }}
 
-// sendRequest is routeRequest with memory reserved for the result.
+// sendRequest is routeRequest with memory reserved for the result of a read. Only the router decides
+// the outcome of a write (T11), whose response is no larger than the request and the digits of its sums.
 func (db *DB) sendRequest(ctx context.Context, request *wire.Request) *wire.Response {
+	if request.IsWrite() {
+		return db.routeRequest(ctx, request)
+	}
 	if reservation := GetReservation(ctx); reservation != nil && request.Operation == wire.Operation_OPERATION_GET && reservation.IsQueueing() {
 		request.MaxValueBytes = router.LargeValueBytes // A large value would only be discarded.
 	}
@@ -81,6 +85,7 @@ type Session struct {
 	// scope, unless it is zero, is the only tenant that a handle from Tenant can reach.
 	scope          TenantInfo
 	isReadAllToken bool
+	hasSentWrite   atomic.Bool
 }
 
 // NewSession returns a session that has seen after, which may be 0.
@@ -100,6 +105,9 @@ func (db *DB) NewScopedSession(after hlc.Timestamp, scope TenantInfo, isReadAllT
 
 // Timestamp returns the highest timestamp that the session has seen.
 func (s *Session) Timestamp() hlc.Timestamp { return hlc.Timestamp(s.timestamp.Load()) }
+
+// HasSentWrite reports whether a write of the session has ended, with any outcome. Its calls must then not be repeated under new request IDs.
+func (s *Session) HasSentWrite() bool { return s.hasSentWrite.Load() }
 
 // Observe raises the session's timestamp to at least timestamp.
 func (s *Session) Observe(timestamp hlc.Timestamp) {

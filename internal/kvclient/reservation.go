@@ -36,7 +36,7 @@ func GetReservation(ctx context.Context) Reservation {
 	return reservation
 }
 
-// reserveResult returns response, or a refusal in its place. The response to a write has no data, and is never replaced.
+// reserveResult returns the response to a read, or a refusal in its place.
 func reserveResult(ctx context.Context, response *wire.Response) *wire.Response {
 	if response.OmittedValueBytes > 0 {
 		return wire.ErrorResponse(GetReservation(ctx).Defer(int64(response.OmittedValueBytes)))

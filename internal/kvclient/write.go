@@ -171,6 +171,9 @@ func (t *Tenant) findEarlierResult(ctx context.Context, request *wire.Request, a
 func (t *Tenant) finishWrite(response *wire.Response) (hlc.Timestamp, error) {
 	timestamp := getRevealedTimestamp(response)
 	t.session.Observe(timestamp)
+	if !t.session.HasSentWrite() { // A store for each write would make the cores of a shared session contend.
+		t.session.hasSentWrite.Store(true)
+	}
 	if response.Code != wire.Code_CODE_OK && response.Code != wire.Code_CODE_CONDITION_FAILED {
 		return 0, response.Err()
 	}

@@ -82,7 +82,7 @@ func runSession[T any](ctx context.Context, config *Config, timeout time.Duratio
 	for {
 		session := auth.GetPrincipal(ctx).NewSession(db, after)
 		result, err = operation(ctx, session)
-		if wire.CodeOf(err) != wire.Code_CODE_OVERLOADED || !hasMemory || !memory.awaitRefusedBytes(ctx) {
+		if wire.CodeOf(err) != wire.Code_CODE_OVERLOADED || session.HasSentWrite() || !hasMemory || !memory.awaitRefusedBytes(ctx) {
 			return result, attachTimestamp(err, getNewTimestamp(session.Timestamp(), after))
 		}
 	}
