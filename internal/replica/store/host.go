@@ -136,10 +136,10 @@ func (w *worker) Fail(err error) { w.store.fail(err) }
 
 // StartRead defers a get to the end of the cycle, so that gets share tasks.
 func (w *worker) StartRead(read shard.Read) {
-	if read.Call.Request.Operation == wire.Operation_OPERATION_GET {
-		w.gets = append(w.gets, read)
+	if pool := w.store.reads.findPool(read.Call.Request); pool != nil {
+		pool.submit(read)
 	} else {
-		w.store.reads.startScan(read)
+		w.gets = append(w.gets, read)
 	}
 }
 
