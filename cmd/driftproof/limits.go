@@ -69,7 +69,7 @@ func newTenantSetLimitCommand() *cobra.Command {
 	}
 	flags := addClientFlags(command, defaultTimeout)
 	var change client.LimitChange
-	addQuotaFlag(command, "write-bytes", "the keys and values of puts in each second", &change.WriteBytesPerSecond)
+	addQuotaFlag(command, "write-bytes", "the keys and values of puts and deletes in each second", &change.WriteBytesPerSecond)
 	addQuotaFlag(command, "stored-bytes", "the data, with its old versions, from which puts are refused", &change.StoredBytes)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if len(arguments) > 1 {

@@ -109,7 +109,7 @@ func (s *Scheduler[Call]) Admit(call Call, request *wire.Request, now, deadline 
 			s.addUsage(tenant, request.ShardId, added, -1)
 			return Refused
 		}
-		if !s.window.admits(tenant.getExpectedBytes(), tenant.sample.debtBytes) {
+		if !s.window.admits(tenant.getExpectedBytes(), tenant.sample.debtBytes) && request.Operation.GetProperties().Cost == wire.CostTenant {
 			tenant.queue = append(tenant.queue, queuedCall[Call]{call, added.bytes, deadline})
 			return Queued
 		}

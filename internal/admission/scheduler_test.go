@@ -297,3 +297,21 @@ func TestQueuedCallExpiresAtItsDeadline(t *testing.T) {
 	require.Equal(t, []int{0}, started)
 	require.Equal(t, []int{2}, s.Finish(put, &wire.Response{}, time.Second, time.Second))
 }
+
+func TestPreparesOfOneTenantLeaveMemoryToOthers(t *testing.T) {
+	s := NewScheduler[int](90<<20, 1)
+	prepare := &wire.Request{Operation: wire.Operation_OPERATION_PREPARE, TenantId: 1, Steps: []*wire.TransactionStep{{Value: make([]byte, 1<<20-requestOverheadBytes)}}}
+	require.Equal(t, 80, countAdmissions(s, prepare, 1000, time.Second))
+	require.Equal(t, 1, countAdmissions(s, newPut(2, 1), 1, time.Second))
+	for _, operation := range []wire.Operation{wire.Operation_OPERATION_ADMIT, wire.Operation_OPERATION_DECIDE, wire.Operation_OPERATION_RESOLVE} {
+		require.Equal(t, 1, countAdmissions(s, &wire.Request{Operation: operation, TenantId: 1}, 1, time.Second), "%s releases locks", operation)
+	}
+}
+
+func TestPrepareWaitsBehindNoWriteOfItsTenant(t *testing.T) {
+	s := NewScheduler[int](schedulerCapacity, 1)
+	s.window.limitBytes = requestOverheadBytes
+	require.Equal(t, Started, s.Admit(0, newPut(1, 1), time.Second, time.Hour))
+	require.Equal(t, Queued, s.Admit(0, newPut(1, 1), time.Second, time.Hour))
+	require.Equal(t, Started, s.Admit(0, &wire.Request{Operation: wire.Operation_OPERATION_PREPARE, TenantId: 1}, time.Second, time.Hour))
+}

@@ -51,7 +51,7 @@ func (s *Sampler) RecordRequest(request *wire.Request, response *wire.Response, 
 }
 
 func (s *Sampler) recordActive(request *wire.Request, response *wire.Response, storageTime time.Duration) {
-	isOfTenant := request.IsRateLimited() || request.Operation == wire.Operation_OPERATION_PREPARE
+	isOfTenant := request.IsRateLimited() || request.Operation.GetProperties().Cost == wire.CostMemory
 	if !isOfTenant || response.Code == wire.Code_CODE_REDIRECT {
 		return
 	}

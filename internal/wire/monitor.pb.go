@@ -220,9 +220,11 @@ func (x *LimitChange) GetStoredBytes() uint64 {
 type FullTenants struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In ascending order.
-	TenantIds     []uint64 `protobuf:"varint,1,rep,packed,name=tenant_ids,json=tenantIds,proto3" json:"tenant_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TenantIds []uint64 `protobuf:"varint,1,rep,packed,name=tenant_ids,json=tenantIds,proto3" json:"tenant_ids,omitempty"`
+	// Those of tenant_ids with twice their quota. From cluster version 5 on.
+	OverfullTenantIds []uint64 `protobuf:"varint,2,rep,packed,name=overfull_tenant_ids,json=overfullTenantIds,proto3" json:"overfull_tenant_ids,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *FullTenants) Reset() {
@@ -258,6 +260,13 @@ func (*FullTenants) Descriptor() ([]byte, []int) {
 func (x *FullTenants) GetTenantIds() []uint64 {
 	if x != nil {
 		return x.TenantIds
+	}
+	return nil
+}
+
+func (x *FullTenants) GetOverfullTenantIds() []uint64 {
+	if x != nil {
+		return x.OverfullTenantIds
 	}
 	return nil
 }
@@ -1856,10 +1865,11 @@ const file_internal_wire_monitor_proto_rawDesc = "" +
 	"\fstored_bytes\x18\x04 \x01(\x04H\x02R\vstoredBytes\x88\x01\x01B\a\n" +
 	"\x05_rateB\r\n" +
 	"\v_write_rateB\x0f\n" +
-	"\r_stored_bytes\",\n" +
+	"\r_stored_bytes\"\\\n" +
 	"\vFullTenants\x12\x1d\n" +
 	"\n" +
-	"tenant_ids\x18\x01 \x03(\x04R\ttenantIds\"3\n" +
+	"tenant_ids\x18\x01 \x03(\x04R\ttenantIds\x12.\n" +
+	"\x13overfull_tenant_ids\x18\x02 \x03(\x04R\x11overfullTenantIds\"3\n" +
 	"\x14GetTenantRateRequest\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\"\x7f\n" +
 	"\n" +

@@ -24,6 +24,9 @@ type Cost uint8
 const (
 	// CostTenant counts toward the tenant's rate limits, and an overloaded node may queue or refuse it.
 	CostTenant Cost = iota
+	// CostMemory is refused beyond the tenant's share of the node's memory. Its transaction has passed the rate limits
+	// on another node. It is never queued, because the tenant's requests in execution may wait for that transaction's locks.
+	CostMemory
 	// CostExempt is never queued or refused, because cleanup, recovery and rebalancing must continue under overload.
 	CostExempt
 )
@@ -52,7 +55,7 @@ var operationProperties = map[Operation]OperationProperties{
 	Operation_OPERATION_READ_TIMESTAMP: {Effect: EffectRead},
 	Operation_OPERATION_POLL:           {Effect: EffectRead},
 
-	Operation_OPERATION_PREPARE:         {Effect: EffectStore, Cost: CostExempt},
+	Operation_OPERATION_PREPARE:         {Effect: EffectStore, Cost: CostMemory},
 	Operation_OPERATION_ADMIT:           {Effect: EffectNone, Cost: CostExempt},
 	Operation_OPERATION_DECIDE:          {Effect: EffectResolve, Cost: CostExempt},
 	Operation_OPERATION_RESOLVE:         {Effect: EffectResolve, Cost: CostExempt, IsIdempotent: true},

@@ -19,7 +19,7 @@ const (
 	MaxWriteHold = 100 * time.Millisecond
 )
 
-// IsSheddable reports whether an overloaded node may queue or refuse the request.
+// IsSheddable reports whether an overloaded node may refuse the request.
 func (r *Request) IsSheddable() bool {
 	return r.TenantId != uint64(keyspace.CatalogTenant) && r.Operation.GetProperties().Cost != CostExempt
 }
@@ -43,6 +43,9 @@ func (r *Request) MayStore() bool { return r.Operation.GetProperties().Effect <=
 
 // WrittenBytes measures the keys and values of puts, and the keys of deletes.
 type WrittenBytes struct{ PutBytes, DeleteBytes int }
+
+// GetTotal returns what the writes add to the stored bytes, since a tombstone has its key.
+func (w WrittenBytes) GetTotal() int { return w.PutBytes + w.DeleteBytes }
 
 // Add counts the put or delete of key, and ignores any other operation.
 func (w *WrittenBytes) Add(operation Operation, key, value []byte) {

@@ -33,6 +33,7 @@ type Admission interface {
 	TakeTenantCounts() map[keyspace.TenantID]uint64
 	SetTenantQuotas(map[keyspace.TenantID]store.Quota)
 	TakeWrittenBytes() map[keyspace.TenantID]uint64
+	TakeExemptBytes() map[keyspace.TenantID]uint64
 }
 
 // Limiter maintains one node's shares. It is used only by the agent's task.
@@ -42,6 +43,8 @@ type Limiter struct {
 	// demands holds only tenants with a rate of at least minDemand. It is replaced, never modified.
 	demands    map[keyspace.TenantID]*wire.TenantRate
 	measuredAt time.Time
+	// exemptRates has the bytes a second that the node stores for a tenant beside its demand.
+	exemptRates map[keyspace.TenantID]float64
 	// fullTenants is the last that a controller has sent.
 	fullTenants *wire.FullTenants
 	// shares and quotas are what admission has.
@@ -64,15 +67,19 @@ func (l *Limiter) AddDemands(report *wire.NodeReport, now time.Time) {
 		return 0
 	}
 	counts, writtenBytes, demands := l.Admission.TakeTenantCounts(), l.Admission.TakeWrittenBytes(), map[keyspace.TenantID]*wire.TenantRate{}
+	exemptBytes, exemptRates := l.Admission.TakeExemptBytes(), map[keyspace.TenantID]float64{}
 	for _, limit := range l.settings.Limits {
 		tenant := keyspace.TenantID(limit.TenantId)
+		if rate := updateAverage(l.exemptRates[tenant], exemptBytes[tenant]); rate > 0 {
+			exemptRates[tenant] = rate
+		}
 		rate, writeRate := updateAverage(l.demands[tenant].GetRate(), counts[tenant]), updateAverage(l.demands[tenant].GetWriteRate(), writtenBytes[tenant])
 		if rate > 0 || writeRate > 0 {
 			demands[tenant] = &wire.TenantRate{TenantId: limit.TenantId, Rate: rate, WriteRate: writeRate}
 			report.Demands = append(report.Demands, demands[tenant])
 		}
 	}
-	l.demands = demands
+	l.demands, l.exemptRates = demands, exemptRates
 }
 
 // ApplyResponse gives a tenant without recent demand on this node its whole limit, until the next report.
@@ -94,7 +101,11 @@ func (l *Limiter) ApplyResponse(response *wire.ReportResponse) {
 		}
 		if limit.HasQuota() {
 			_, isFull := slices.BinarySearch(l.fullTenants.GetTenantIds(), limit.TenantId)
-			quotas[tenant] = store.Quota{WriteRate: computeShare(limit.WriteRate, own.GetWriteRate(), others.GetWriteRate()), IsFull: isFull && limit.StoredBytes > 0}
+			_, isOverfull := slices.BinarySearch(l.fullTenants.GetOverfullTenantIds(), limit.TenantId)
+			quotas[tenant] = store.Quota{
+				WriteRate: computeShare(limit.WriteRate, own.GetWriteRate(), others.GetWriteRate()),
+				IsFull:    isFull && limit.StoredBytes > 0, IsOverfull: isOverfull && limit.StoredBytes > 0,
+			}
 		}
 	}
 	if !maps.Equal(shares, l.shares) {
@@ -111,7 +122,7 @@ func (l *Limiter) ApplyResponse(response *wire.ReportResponse) {
 func (l *Limiter) listStorageQuotas() (tenants []quotaTenant) {
 	for _, limit := range l.settings.GetLimits() {
 		if tenant := keyspace.TenantID(limit.TenantId); limit.StoredBytes > 0 {
-			tenants = append(tenants, quotaTenant{id: tenant, writeRate: l.demands[tenant].GetWriteRate(), isFull: l.quotas[tenant].IsFull})
+			tenants = append(tenants, quotaTenant{id: tenant, writeRate: l.demands[tenant].GetWriteRate() + l.exemptRates[tenant], isFull: l.quotas[tenant].IsFull})
 		}
 	}
 	return tenants

@@ -28,7 +28,7 @@ const (
 // quotaTenant is a tenant with a quota of stored bytes.
 type quotaTenant struct {
 	id keyspace.TenantID
-	// writeRate is its recent demand on this node, in bytes a second.
+	// writeRate is what it has recently sent to this node, in bytes a second.
 	writeRate float64
 	isFull    bool
 }

@@ -85,6 +85,8 @@ func (n *testNode) SetTenantQuotas(map[keyspace.TenantID]store.Quota) {}
 
 func (n *testNode) TakeWrittenBytes() map[keyspace.TenantID]uint64 { return nil }
 
+func (n *testNode) TakeExemptBytes() map[keyspace.TenantID]uint64 { return nil }
+
 func (n *testNode) TakeTenantCounts() map[keyspace.TenantID]uint64 { return nil }
 
 func (n *testNode) ObserveDescriptor(*wire.Descriptor) {}

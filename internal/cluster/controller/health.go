@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/base/clusterversion"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/cluster/catalog"
 	"github.com/driftproof/driftproof/internal/cluster/placement"
@@ -131,7 +132,7 @@ func (s *termState) sampleHealth(ctx context.Context) error {
 	if s.cluster.isAwaitingReports(now) {
 		return nil
 	}
-	s.limits.setStoredBytes(s.cluster.sumStoredBytes(s.limits.getSettings()))
+	s.limits.setStoredBytes(s.cluster.sumStoredBytes(s.limits.getSettings()), clusterversion.Gate(s.catalog.GetClusterVersion).IsActive(clusterversion.Guarded))
 	current := s.summarizeNodes(now)
 	current.Traffic.BusiestTenant = s.tenants.RecordSample(s.cluster.listTenantLoads(now))
 	warnings, newWarnings := s.monitor.RecordSample(current, now)

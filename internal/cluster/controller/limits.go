@@ -17,6 +17,8 @@ type limitTable struct {
 	// storedBytes is the last result of sumStoredBytes, or nil before the first. fullTenants follows from it and settings.
 	storedBytes map[uint64]uint64
 	fullTenants *wire.FullTenants
+	// listsOverfull is set once clusterversion.Guarded is active.
+	listsOverfull bool
 }
 
 type nodeDemand struct {

@@ -27,6 +27,8 @@ func (a *fakeAdmission) TakeTenantCounts() map[keyspace.TenantID]uint64 {
 
 func (a *fakeAdmission) SetTenantQuotas(quotas map[keyspace.TenantID]store.Quota) { a.quotas = quotas }
 
+func (a *fakeAdmission) TakeExemptBytes() map[keyspace.TenantID]uint64 { return nil }
+
 // TakeWrittenBytes gives each request 1,000 bytes.
 func (a *fakeAdmission) TakeWrittenBytes() map[keyspace.TenantID]uint64 {
 	return map[keyspace.TenantID]uint64{1: 1000 * a.demand}

@@ -35,10 +35,10 @@ func (c *cluster) sumStoredBytes(settings *wire.Settings) map[uint64]uint64 {
 	return totals
 }
 
-func (l *limitTable) setStoredBytes(totals map[uint64]uint64) {
+func (l *limitTable) setStoredBytes(totals map[uint64]uint64, listsOverfull bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.storedBytes = totals
+	l.storedBytes, l.listsOverfull = totals, listsOverfull
 	l.updateFullTenants()
 }
 
@@ -51,6 +51,9 @@ func (l *limitTable) updateFullTenants() {
 	for _, limit := range l.settings.GetLimits() {
 		if limit.StoredBytes > 0 && l.storedBytes[limit.TenantId] >= limit.StoredBytes {
 			l.fullTenants.TenantIds = append(l.fullTenants.TenantIds, limit.TenantId)
+			if l.listsOverfull && l.storedBytes[limit.TenantId]/2 >= limit.StoredBytes {
+				l.fullTenants.OverfullTenantIds = append(l.fullTenants.OverfullTenantIds, limit.TenantId)
+			}
 		}
 	}
 }

@@ -38,9 +38,8 @@ func (r *Replica) checkDeletionSpace() wire.Code {
 // delayWrite takes the result of checkSpace, and reports whether it has delayed or refused call.
 // A write waits for the leader's recent writes in order, since among retries some would never get their turn.
 func (r *Replica) delayWrite(call *Call, code wire.Code) bool {
-	if call.IsOverQuota && measurePuts(call.Request) > 0 {
-		call.Finish(wire.Refusef(wire.Code_CODE_LIMIT_EXCEEDED,
-			"the tenant has reached its quota of stored bytes; reads and deletes still work, and old versions count until cleanup removes them"))
+	if refusal := r.checkQuota(call); refusal != nil {
+		call.Finish(refusal)
 		return true
 	}
 	if code == wire.Code_CODE_OK || call.tenant() == keyspace.CatalogTenant {

@@ -15,9 +15,11 @@ type Quota struct {
 	WriteRate float64
 	// IsFull refuses the tenant's puts.
 	IsFull bool
+	// IsOverfull also refuses its deletes of keys without a value.
+	IsOverfull bool
 }
 
-// byteBucket admits puts at a rate of bytes, and bursts of one second's worth. Unlike a rate.Limiter, it takes any deficit in one step.
+// byteBucket admits writes at a rate of bytes, and bursts of one second's worth. Unlike a rate.Limiter, it takes any deficit in one step.
 // Its methods accept a nil receiver, which stands for a tenant without a quota.
 type byteBucket struct {
 	mutex sync.Mutex
@@ -25,16 +27,8 @@ type byteBucket struct {
 	// spentBytes is the part of the burst that was used at usedAt. It exceeds quota.WriteRate during a deficit.
 	spentBytes float64
 	usedAt     time.Duration
-	// offeredBytes counts the bytes, admitted or not, since TakeWrittenBytes.
-	offeredBytes uint64
-}
-
-// measurePuts returns the bytes of the puts in request and its first stepCount steps, or 0 if request is exempt from the limit.
-func measurePuts(request *wire.Request, stepCount int) int {
-	if !request.IsRateLimited() {
-		return 0
-	}
-	return request.MeasureWrites(stepCount).PutBytes
+	// offeredBytes counts the bytes, admitted or not, since TakeWrittenBytes, and exemptBytes those since TakeExemptBytes.
+	offeredBytes, exemptBytes uint64
 }
 
 func (b *byteBucket) getQuota() Quota {
@@ -51,7 +45,7 @@ func (b *byteBucket) limitSteps(request *wire.Request) int {
 	if rate := b.getQuota().WriteRate; rate > 0 && request.Operation == wire.Operation_OPERATION_BULK_WRITE && request.IsRateLimited() {
 		var written wire.WrittenBytes
 		for index, step := range request.Steps {
-			if written.Add(step.Operation, step.Key, step.Value); float64(written.PutBytes) >= rate {
+			if written.Add(step.Operation, step.Key, step.Value); float64(written.GetTotal()) >= rate {
 				return index + 1
 			}
 		}
@@ -64,12 +58,16 @@ func (b *byteBucket) take(request *wire.Request, stepCount int, now time.Duratio
 	if b == nil {
 		return nil
 	}
-	byteCount := measurePuts(request, stepCount)
+	byteCount := request.MeasureWrites(stepCount).GetTotal()
 	if byteCount == 0 {
 		return nil
 	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	if !request.IsRateLimited() {
+		b.exemptBytes += uint64(byteCount)
+		return nil
+	}
 	b.offeredBytes += uint64(byteCount)
 	rate := b.quota.WriteRate
 	if rate == 0 {
@@ -85,14 +83,14 @@ func (b *byteBucket) take(request *wire.Request, stepCount int, now time.Duratio
 
 // refund returns the bytes of an admitted write that was not executed.
 func (b *byteBucket) refund(request *wire.Request, stepCount int) {
-	if b != nil {
+	if b != nil && request.IsRateLimited() {
 		b.mutex.Lock()
 		defer b.mutex.Unlock()
-		b.spentBytes = max(b.spentBytes-float64(measurePuts(request, stepCount)), 0)
+		b.spentBytes = max(b.spentBytes-float64(request.MeasureWrites(stepCount).GetTotal()), 0)
 	}
 }
 
-// SetTenantQuotas replaces the quotas. The puts of each tenant in quotas are counted, and an absent tenant is unlimited.
+// SetTenantQuotas replaces the quotas. The writes of each tenant in quotas are counted, and an absent tenant is unlimited.
 func (s *Store) SetTenantQuotas(quotas map[keyspace.TenantID]Quota) {
 	limiter := &s.rateLimiter
 	buckets := make(map[keyspace.TenantID]*byteBucket, len(quotas))
@@ -105,13 +103,22 @@ func (s *Store) SetTenantQuotas(quotas map[keyspace.TenantID]Quota) {
 	limiter.byteBuckets.Store(&buckets)
 }
 
-// TakeWrittenBytes is TakeTenantCounts for the bytes of the puts of each tenant with a quota.
+// TakeWrittenBytes is TakeTenantCounts for the written bytes of each tenant with a quota.
 func (s *Store) TakeWrittenBytes() map[keyspace.TenantID]uint64 {
+	return s.rateLimiter.takeBytes(func(b *byteBucket) *uint64 { return &b.offeredBytes })
+}
+
+// TakeExemptBytes is TakeWrittenBytes for the writes that this node stores without a rate limit: prepares, and those of a rollback.
+func (s *Store) TakeExemptBytes() map[keyspace.TenantID]uint64 {
+	return s.rateLimiter.takeBytes(func(b *byteBucket) *uint64 { return &b.exemptBytes })
+}
+
+func (l *rateLimiter) takeBytes(selectCounter func(*byteBucket) *uint64) map[keyspace.TenantID]uint64 {
 	counts := map[keyspace.TenantID]uint64{}
-	for tenant, bucket := range s.rateLimiter.getByteBuckets() {
+	for tenant, bucket := range l.getByteBuckets() {
 		bucket.mutex.Lock()
-		if bucket.offeredBytes > 0 {
-			counts[tenant], bucket.offeredBytes = bucket.offeredBytes, 0
+		if counter := selectCounter(bucket); *counter > 0 {
+			counts[tenant], *counter = *counter, 0
 		}
 		bucket.mutex.Unlock()
 	}

@@ -38,7 +38,7 @@ func TestWriteQuotaAdmitsItsRateForAnyValueSize(t *testing.T) {
 	}
 }
 
-func TestDeficitOfBytesRefusesOnlyTheTenantsPuts(t *testing.T) {
+func TestDeficitOfBytesRefusesOnlyTheTenantsWrites(t *testing.T) {
 	limiter, large := &newQuotaStore().rateLimiter, newQuotaPut(100*quotaRate)
 	require.Nil(t, limiter.takeToken(large, 0))
 	limiter.refundBatch(large)
@@ -46,13 +46,27 @@ func TestDeficitOfBytesRefusesOnlyTheTenantsPuts(t *testing.T) {
 	require.Equal(t, wire.Code_CODE_OVERLOADED, limiter.takeToken(newQuotaPut(1), 0).GetCode())
 	deletion := []*wire.TransactionStep{{Operation: wire.Operation_OPERATION_DELETE, Key: []byte("k")}}
 	for _, request := range []*wire.Request{
-		{Operation: wire.Operation_OPERATION_GET, TenantId: quotaTenant},
 		{Operation: wire.Operation_OPERATION_DELETE, TenantId: quotaTenant, Key: []byte("k")},
 		{Operation: wire.Operation_OPERATION_TRANSACT, TenantId: quotaTenant, Steps: deletion},
+	} {
+		require.Equal(t, wire.Code_CODE_OVERLOADED, limiter.takeToken(request, 0).GetCode(), request)
+	}
+	for _, request := range []*wire.Request{
+		{Operation: wire.Operation_OPERATION_GET, TenantId: quotaTenant},
+		{Operation: wire.Operation_OPERATION_PREPARE, TenantId: quotaTenant, Steps: deletion},
 		{Operation: wire.Operation_OPERATION_PUT, TenantId: quotaTenant + 1, Key: []byte("k")},
 	} {
 		require.Nil(t, limiter.takeToken(request, 0), request)
 	}
+}
+
+func TestWriteQuotaCountsTheKeysOfDeletes(t *testing.T) {
+	limiter := &newQuotaStore().rateLimiter
+	deletion := &wire.Request{Operation: wire.Operation_OPERATION_DELETE, TenantId: quotaTenant, Key: make([]byte, quotaRate/4)}
+	for range 4 {
+		require.Nil(t, limiter.takeToken(deletion, 0))
+	}
+	require.Equal(t, wire.Code_CODE_OVERLOADED, limiter.takeToken(deletion, 0).GetCode())
 }
 
 func TestBulkWriteTakesOneSecondOfBytes(t *testing.T) {
@@ -69,7 +83,7 @@ func BenchmarkLimiterWithoutQuota(b *testing.B) {
 	limiter, put := &newQuotaStore().rateLimiter, newQuotaPut(100)
 	put.TenantId++
 	for b.Loop() {
-		if limiter.isOverQuota(put) || limiter.takeToken(put, 0) != nil {
+		if limiter.findQuota(put).IsFull || limiter.takeToken(put, 0) != nil {
 			b.Fatal("the put was refused")
 		}
 	}

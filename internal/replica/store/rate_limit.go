@@ -35,9 +35,12 @@ func (l *rateLimiter) findByteBucket(request *wire.Request) *byteBucket {
 	return l.getByteBuckets()[keyspace.TenantID(request.TenantId)]
 }
 
-// isOverQuota returns shard.Call.IsOverQuota. The writes of a rollback are an operator's.
-func (l *rateLimiter) isOverQuota(request *wire.Request) bool {
-	return l.findByteBucket(request).getQuota().IsFull && !request.SkipsChangedKeys
+// findQuota returns the quota that applies to request. The writes of a rollback are an operator's.
+func (l *rateLimiter) findQuota(request *wire.Request) Quota {
+	if request.SkipsChangedKeys {
+		return Quota{}
+	}
+	return l.findByteBucket(request).getQuota()
 }
 
 func (l *rateLimiter) getBuckets() map[keyspace.TenantID]*tokenBucket {

@@ -33,7 +33,8 @@ func (s *Store) Submit(requests []*wire.Request, respond func(*wire.Response)) {
 	for index, request := range requests {
 		call := &calls[index]
 		*call = shard.Call{Request: request, Deadline: now + cmp.Or(request.GetTimeout(), wire.DefaultTimeout), Respond: finish, MaxStepCount: s.rateLimiter.limitSteps(request)}
-		call.IsOverQuota = s.rateLimiter.isOverQuota(request)
+		quota := s.rateLimiter.findQuota(request)
+		call.IsOverQuota, call.RefusesAbsentKeys = quota.IsFull, quota.IsOverfull
 		if isStarted, refusal := s.admitCall(call, reading, respond); isStarted {
 			started = append(started, call)
 		} else if refusal != nil {

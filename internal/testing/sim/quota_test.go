@@ -137,3 +137,57 @@ func TestWriteQuotaIsSharedByNodesAndRefusesNoRead(t *testing.T) {
 		c.Sleep(3 * time.Second)
 	})
 }
+
+func TestDeletesOfAbsentKeysEndAtTwiceTheStoredQuota(t *testing.T) {
+	runScenario(t, Config{}, func(c *Cluster) {
+		client, tenant, keys := createQuotaTenant(c)
+		deleteKeys := func(keys ...string) wire.Code {
+			items := makePuts(keys...)
+			for index := range items {
+				items[index].Value, items[index].IsDelete = nil, true
+			}
+			return client.Transact(tenant, kvclient.Transaction{Items: items}, 0).Code
+		}
+		setQuota(client, tenant, kvclient.LimitChange{StoredBytes: new(uint64(15 * quotaValueBytes))})
+		c.Sleep(15 * time.Second)
+		require.Equal(c, wire.Code_CODE_LIMIT_EXCEEDED, client.Write(tenant, "probe", Write{}).Code)
+		require.Equal(c, wire.Code_CODE_OK, client.Write(tenant, "absent", Write{IsDelete: true}).Code, "below twice the quota")
+
+		setQuota(client, tenant, kvclient.LimitChange{StoredBytes: new(uint64(5 * quotaValueBytes))})
+		c.Sleep(5 * time.Second)
+		require.Equal(c, wire.Code_CODE_LIMIT_EXCEEDED, client.Write(tenant, "absent", Write{IsDelete: true}).Code)
+		require.Equal(c, wire.Code_CODE_LIMIT_EXCEEDED, deleteKeys("a1", "absent"))
+		require.Equal(c, wire.Code_CODE_LIMIT_EXCEEDED, deleteKeys("a1", "zz"))
+		idempotent := Write{IsDelete: true, IdempotencyID: c.NewIdempotencyID()}
+		for range 2 {
+			require.Equal(c, wire.Code_CODE_OK, client.Write(tenant, keys[0], idempotent).Code)
+		}
+		require.Equal(c, wire.Code_CODE_OK, deleteKeys("a1", "z1"))
+		setQuota(client, tenant, kvclient.LimitChange{StoredBytes: new(uint64(0))})
+	})
+}
+
+func TestStoredQuotaCountsTransactionsAcrossShardsInTime(t *testing.T) {
+	runScenario(t, Config{}, func(c *Cluster) {
+		client, tenant, _ := createQuotaTenant(c)
+		pause := &wire.ChangeSettingsRequest{Change: &wire.ChangeSettingsRequest_BalancingPaused{BalancingPaused: true}}
+		require.NoError(c, client.session.ChangeSettings(context.Background(), pause))
+		client.MustLead(tenant.ID, "a", c.Nodes[0])
+		client.MustLead(tenant.ID, "z", c.Nodes[1])
+		setQuota(client, tenant, kvclient.LimitChange{StoredBytes: new(uint64(1 << 30))})
+		c.Sleep(10 * time.Second)
+		const transactionCount, keyCount, keyBytes = 10, 8, 4000
+		for index := range transactionCount {
+			keys := []string{"b"}
+			for suffix := range keyCount {
+				keys = append(keys, fmt.Sprintf("y%d/%0*d", index, keyBytes, suffix))
+			}
+			require.Equal(c, wire.Code_CODE_OK, client.Transact(tenant, kvclient.Transaction{Items: makePuts(keys...)}, 0).Code)
+			c.Sleep(time.Second)
+		}
+		c.Sleep(8 * time.Second)
+		limits, err := client.session.GetLimits(context.Background(), tenant)
+		require.NoError(c, err)
+		require.Greater(c, limits.EstimatedStoredBytes, uint64(20*quotaValueBytes+transactionCount*keyCount*keyBytes*7/8))
+	})
+}
