@@ -117,7 +117,7 @@ func formatConfirmation(revocation client.Revocation) string {
 		return fmt.Sprintf("Revoked token %d. Every node has confirmed it.\n", revocation.Token.ID)
 	}
 	var text strings.Builder
-	fmt.Fprintf(&text, "Revoked token %d. These nodes have not confirmed it, and may still accept the token:\n", revocation.Token.ID)
+	fmt.Fprintf(&text, "Revoked token %d. These nodes have not confirmed it, and may still accept the token or complete its writes:\n", revocation.Token.ID)
 	for _, node := range revocation.UnconfirmedNodes {
 		fmt.Fprintf(&text, "  node %d at %s\n", node.ID, formatText(node.Address))
 	}

@@ -34,6 +34,8 @@ func (r *replicator) confirmRevocation(ctx context.Context, sequence uint64, nod
 	roundTimeout := min(getRemainingTime(ctx)*2/5, maxRoundTimeout) // The last fifth is for the response.
 	firstRound, cancel := context.WithTimeout(ctx, roundTimeout)
 	defer cancel()
+	bothRounds, cancel := context.WithTimeout(ctx, 2*roundTimeout)
+	defer cancel()
 	_, others := partitionNodes(nodes, []uint64{r.peers.GetNodeID()})
 	confirmedIDs := r.collectConfirmations(firstRound, sequence, others)
 
@@ -47,11 +49,14 @@ func (r *replicator) confirmRevocation(ctx context.Context, sequence uint64, nod
 		})...)
 		// A call on a connection that has failed earlier returns at once, and only starts the next dial.
 		for backoff := task.NewBackoff(firstRedialDelay, task.NoLimit); ; backoff.Double() {
-			if _, remaining = partitionNodes(remaining, confirmedIDs); len(remaining) == 0 || !sleep(secondRound, backoff.Get(), nil) {
+			if _, remaining = partitionNodes(remaining, confirmedIDs); len(remaining) == 0 || !sleep(bothRounds, backoff.Get(), nil) {
 				break
 			}
-			confirmedIDs = append(confirmedIDs, r.forwardRevocation(secondRound, sequence, remaining)...)
+			confirmedIDs = append(confirmedIDs, r.forwardRevocation(bothRounds, sequence, remaining)...)
 		}
+	}
+	if r.isConfirmed(bothRounds, sequence) { // This node's writes may have outlasted the first round.
+		confirmedIDs = append(confirmedIDs, r.peers.GetNodeID())
 	}
 	_, unconfirmed := partitionNodes(nodes, confirmedIDs)
 	return unconfirmed
@@ -88,10 +93,15 @@ func (r *replicator) collectConfirmations(ctx context.Context, sequence uint64, 
 	save.Go(func() { _ = r.revocation.save(ctx, getRemainingTime(ctx)) }) // Run repeats a failed write, and reports its error.
 	confirmedIDs := r.forwardRevocation(ctx, sequence, descendants)
 	save.Wait()
-	if r.revocation.sequence.Load() >= sequence {
+	if r.isConfirmed(ctx, sequence) {
 		confirmedIDs = append(confirmedIDs, r.peers.GetNodeID())
 	}
 	return confirmedIDs
+}
+
+// isConfirmed waits for the pending writes of the revoked tokens, if this node has saved the entry with sequence.
+func (r *replicator) isConfirmed(ctx context.Context, sequence uint64) bool {
+	return r.revocation.sequence.Load() >= sequence && r.table.awaitRevokedWrites(ctx, sequence)
 }
 
 func (r *replicator) forwardRevocation(ctx context.Context, sequence uint64, descendants []*wire.Node) []uint64 {

@@ -46,7 +46,8 @@ type Principal struct {
 	// revocationSequence is at or above the sequence number of the entry that revoked the token, or 0. It never returns to 0.
 	revocationSequence atomic.Uint64
 	// table is nil for a node.
-	table *table
+	table  *table
+	writes pendingWrites
 }
 
 var nodePrincipal = &Principal{}

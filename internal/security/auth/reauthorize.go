@@ -5,6 +5,7 @@ package auth
 
 import (
 	"context"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/base/task"
 	"github.com/driftproof/driftproof/internal/kvclient/router"
@@ -30,6 +31,9 @@ func (c GuardedCaller) Call(ctx context.Context, address string, request *wire.R
 	if principal == nil {
 		return c.Caller.Call(ctx, address, request)
 	}
+	if request.IsWrite() {
+		return c.callWrite(ctx, principal, address, request)
+	}
 	if err := principal.CheckValidity(); err != nil {
 		return wire.ErrorResponse(err), nil
 	}
@@ -37,6 +41,16 @@ func (c GuardedCaller) Call(ctx context.Context, address string, request *wire.R
 	if err == nil && router.IsReadOnly(request) {
 		response = principal.reauthorizeRead(response)
 	}
+	return response, err
+}
+
+func (c GuardedCaller) callWrite(ctx context.Context, principal *Principal, address string, request *wire.Request) (*wire.Response, error) {
+	if err := principal.beginWrites(1); err != nil {
+		return wire.ErrorResponse(err), nil
+	}
+	startedAt, timeout := time.Now(), getAttemptTimeout(request)
+	response, err := c.Caller.Call(ctx, address, request)
+	principal.writes.finish(response, startedAt, timeout)
 	return response, err
 }
 

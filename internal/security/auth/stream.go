@@ -27,6 +27,9 @@ type guard struct {
 // A revocation refuses every later request and the reads in progress. It leaves the stream open, so that writes get their outcomes.
 func (a *Authenticator) GuardStream(ctx context.Context, principal *Principal, submit batchwire.SubmitFunction) batchwire.SubmitFunction {
 	g := &guard{ctx: ctx, authenticator: a, principal: principal, submit: submit}
+	if principal.token != nil {
+		g.submit = principal.trackWrites(submit)
+	}
 	if !principal.permits(AccessRead, false) {
 		g.view = newTenantView(principal.token.Tenant)
 	}

@@ -115,6 +115,8 @@ type table struct {
 	idsByHash map[tokenHash]uint64
 	// activeIDs has the tokens that are not revoked, in ascending order. It has no empty slice.
 	activeIDs map[tokenOwner][]uint64
+	// revokedWriters has each revoked token with pending writes.
+	revokedWriters []*Principal
 }
 
 func newTable() *table {
@@ -300,6 +302,7 @@ func (t *table) revokeEntry(entry *logEntry, revocationSequence uint64) {
 	entry.revocationSequence = revocationSequence
 	if entry.principal != nil {
 		entry.principal.revocationSequence.Store(revocationSequence)
+		t.revokedWriters = slices.DeleteFunc(append(t.revokedWriters, entry.principal), func(p *Principal) bool { return p.writes.isEmpty() })
 	}
 	t.revokedEntryCount++
 	owner := getOwner(entry.decodeCreation().Token)

@@ -1,0 +1,60 @@
+package auth
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// writePaths start a put of principal, which ends with the result of handle.
+var writePaths = map[string]func(*Authenticator, *Principal, *wire.Request, func() *wire.Response){
+	"stream": func(a *Authenticator, principal *Principal, put *wire.Request, handle func() *wire.Response) {
+		a.GuardStream(context.Background(), principal, func(_ []*wire.Request, respond func(*wire.Response)) { respond(handle()) })([]*wire.Request{put}, func(*wire.Response) {})
+	},
+	"router": func(_ *Authenticator, principal *Principal, put *wire.Request, handle func() *wire.Response) {
+		caller := GuardedCaller{callerFunction(func(context.Context, *wire.Request) *wire.Response { return handle() })}
+		_, _ = caller.Call(WithPrincipal(context.Background(), principal), "", put)
+	},
+}
+
+func TestRevocationIsConfirmedOnlyAfterTheWritesOfItsToken(t *testing.T) {
+	const timeout = 20 * time.Second
+	for name, sendWrite := range writePaths {
+		for nodeIndex := range 2 {
+			for _, test := range []struct {
+				code                 wire.Code
+				duration, stampedFor time.Duration
+			}{
+				{wire.Code_CODE_OK, 3500 * time.Millisecond, 3500 * time.Millisecond},
+				{wire.Code_CODE_OK, 10 * time.Second, 10 * time.Second},
+				{wire.Code_CODE_OUTCOME_UNKNOWN, 0, timeout},
+			} {
+				synctest.Test(t, func(t *testing.T) {
+					f := startRevocationFixture(t, 3)
+					node := f.nodes[nodeIndex]
+					authenticator := node.authenticator.Load()
+					principal, err := authenticator.Authenticate(t.Context(), nil, []string{"Bearer " + f.revokedSecret})
+					require.NoError(t, err)
+					principal.token.Role, principal.token.Tenant = wire.TokenRole_TOKEN_ROLE_READ_WRITE, &wire.Tenant{Id: ownTenantID}
+					put := &wire.Request{Operation: wire.Operation_OPERATION_PUT, TenantId: ownTenantID, TimeoutMs: uint32(timeout.Milliseconds())}
+					startedAt := time.Now()
+					go sendWrite(authenticator, principal, put, func() *wire.Response {
+						time.Sleep(test.duration)
+						return &wire.Response{Code: test.code}
+					})
+					synctest.Wait()
+					for unconfirmedIDs := f.revokeToken(); len(unconfirmedIDs) > 0; unconfirmedIDs = f.revokeToken() {
+						require.Equal(t, []uint64{node.id}, unconfirmedIDs)
+						require.Less(t, time.Since(startedAt), test.stampedFor+time.Second/2, "%s: node %d has not confirmed", name, node.id)
+					}
+					require.GreaterOrEqual(t, time.Since(startedAt), test.stampedFor, "%s: node %d has confirmed early", name, node.id)
+				})
+			}
+		}
+	}
+}
