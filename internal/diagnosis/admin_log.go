@@ -1,13 +1,15 @@
 package diagnosis
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"log/slog"
-	"regexp"
+	"strings"
 	"sync/atomic"
 	"time"
 
+	"github.com/go-json-experiment/json/jsontext"
 	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/encoding/prototext"
 	"google.golang.org/protobuf/proto"
@@ -22,7 +24,8 @@ import (
 const (
 	// Any token can cause a denial, so only these lines have a limit.
 	denialRate, denialBurst = 5, 50
-	maxParameterLength      = 1024
+	// Each value has its own limit, so that a long one displaces no other.
+	maxValueLength, maxParameterLength = 256, 4096
 )
 
 // AdminAction is an administrator's request that changes the cluster, or an attempt at one.
@@ -32,7 +35,7 @@ type AdminAction struct {
 	Caller, Address string
 	Name            string
 	Code            wire.Code
-	// FormatParameters is called only for a line that is written.
+	// FormatParameters is called only for a line that is written. Each text in its result has passed RedactValue.
 	FormatParameters func() string
 }
 
@@ -59,27 +62,58 @@ func (l *AdminLog) Record(action AdminAction) {
 		return
 	}
 	record := slog.NewRecord(time.Now(), slog.LevelInfo, "admin action", 0)
-	record.Add("action", action.Name, "parameters", redactParameters(action.FormatParameters()), "code", action.Code.Name(),
+	record.Add("action", action.Name, "parameters", fmt.Sprintf("%.*s", maxParameterLength, action.FormatParameters()), "code", action.Code.Name(),
 		"caller", action.Caller, "caller_address", action.Address, "interface", action.Interface, "omitted_count", l.omittedCount.Swap(0))
 	_ = l.handler.Handle(context.Background(), record) // As with every line, a failed write does not stop the node.
 }
 
-// The user information and the query of a URL can hold credentials.
-var userInformationPattern, queryPattern = regexp.MustCompile(`(:\\?/\\?/)[^"]*@`), regexp.MustCompile(`(:\\?/\\?/[^"?]*\?)[^"]*`)
-
-func redactParameters(text string) string {
-	text = queryPattern.ReplaceAllString(userInformationPattern.ReplaceAllString(text, "${1}REDACTED@"), "${1}REDACTED")
-	return fmt.Sprintf("%.*s", maxParameterLength, clientauth.RedactSecrets(text))
+// RedactValue shortens one parameter, and removes tokens and the parts of a URL that can hold credentials:
+// its user information, query and fragment. It parses nothing, because a password may have any character.
+func RedactValue(value string) string {
+	if scheme, rest, isURL := strings.Cut(value, "://"); isURL {
+		userEnd, pathEnd := strings.LastIndexByte(rest, '@'), strings.IndexAny(rest, "?#")
+		if pathEnd >= 0 {
+			rest = rest[:pathEnd+1] + "REDACTED"
+		}
+		if pathEnd >= 0 && userEnd > pathEnd {
+			rest = "REDACTED"
+		} else if userEnd >= 0 {
+			rest = "REDACTED" + rest[userEnd:]
+		}
+		value = scheme + "://" + rest
+	}
+	return fmt.Sprintf("%.*s", maxValueLength, clientauth.RedactSecrets(value))
 }
 
-// FormatMessage returns message as text, without the fields of type bytes, which hold keys and the hashes of tokens.
+// FormatDocument returns a valid JSON document without its white space, and with RedactValue of each string.
+func FormatDocument(document []byte) string {
+	var text strings.Builder
+	decoder, encoder := jsontext.NewDecoder(bytes.NewReader(document)), jsontext.NewEncoder(&text)
+	for token, err := decoder.ReadToken(); err == nil; token, err = decoder.ReadToken() {
+		if token.Kind() == '"' {
+			token = jsontext.String(RedactValue(token.String()))
+		}
+		_ = encoder.WriteToken(token) // The decoder has checked the syntax.
+	}
+	return strings.TrimSpace(text.String())
+}
+
+// FormatMessage returns message as text, with RedactValue of each string, and without the fields of type bytes, which hold keys and the hashes of tokens.
 func FormatMessage(message proto.Message) string {
 	message = proto.Clone(message)
 	_ = protorange.Range(message.ProtoReflect(), func(values protopath.Values) error { // The function returns no error.
 		if nested, isMessage := values.Index(-1).Value.Interface().(protoreflect.Message); isMessage {
-			for field := range nested.Range {
-				if field.Kind() == protoreflect.BytesKind {
+			nested.SetUnknown(nil)
+			for field, value := range nested.Range {
+				switch {
+				case field.Kind() == protoreflect.BytesKind:
 					nested.Clear(field)
+				case field.Kind() == protoreflect.StringKind && field.IsList():
+					for index := range value.List().Len() {
+						value.List().Set(index, protoreflect.ValueOfString(RedactValue(value.List().Get(index).String())))
+					}
+				case field.Kind() == protoreflect.StringKind:
+					nested.Set(field, protoreflect.ValueOfString(RedactValue(value.String())))
 				}
 			}
 		}

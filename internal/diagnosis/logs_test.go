@@ -53,9 +53,13 @@ func TestOnlyDenialsAreOmittedFromTheAdminLog(t *testing.T) {
 }
 
 func TestParametersHaveNoCredentialsOrKeys(t *testing.T) {
-	require.Equal(t, `{"url":"s3://REDACTED@bucket/x?REDACTED","keep":"1h"}`, redactParameters(`{"url":"s3://user:pass/word@bucket/x?signature=1","keep":"1h"}`))
-	require.Equal(t, `"s3:\/\/REDACTED@bucket"`, redactParameters(`"s3:\/\/user:password@bucket"`))
-	require.Len(t, redactParameters(strings.Repeat("x", 5000)), maxParameterLength)
+	require.Equal(t, `{"url":"s3://REDACTED@bucket/x?REDACTED","keep":"1h"}`, FormatDocument([]byte(`{"url":"s3://user:pass/word@bucket/x?signature=1","keep":"1h"}`)))
+	require.Equal(t, `"s3://REDACTED@bucket"`, FormatDocument([]byte(`"s3:\/\/user:password@bucket"`)))
+	require.Len(t, RedactValue(strings.Repeat("x", 5000)), maxValueLength)
+	for _, url := range []string{`s3://user:"secret@bucket`, "s3://bucket#secret", "s3://user:secret?secret@bucket", "s3://bucket?user=a@b&key=secret"} {
+		require.NotContains(t, RedactValue(url), "secret")
+		require.NotContains(t, FormatMessage(&wire.ControlRequest{Operation: &wire.ControlRequest_ResolveTenant{ResolveTenant: &wire.ResolveTenantRequest{Name: url}}}), "secret")
+	}
 	split := &wire.SplitShardRequest{TenantId: 77, Key: []byte("private")}
 	text := FormatMessage(&wire.ControlRequest{Operation: &wire.ControlRequest_SplitShard{SplitShard: split}})
 	require.Contains(t, text, "77")

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"net/url"
 	"path"
 	"strings"
 
@@ -30,9 +31,29 @@ func (h *httpHandler) logAdminAction(request *http.Request, route *route, body [
 	if principal := auth.GetPrincipal(request.Context()); principal != nil || h.config.Authenticator == nil {
 		h.config.AdminLog.Record(diagnosis.AdminAction{
 			Interface: diagnosis.InterfaceHTTP, Caller: principal.Describe(), Address: request.RemoteAddr, Name: route.getName(), Code: wire.CodeOf(err),
-			FormatParameters: func() string { return strings.TrimSpace(fmt.Sprintf("%s %s", request.URL.RequestURI(), body)) },
+			FormatParameters: func() string { return formatHTTPParameters(request.URL, route, body, wire.CodeOf(err)) },
 		})
 	}
+}
+
+// formatHTTPParameters quotes only what route takes, because a parameter or a field that it refuses may be a misplaced secret.
+func formatHTTPParameters(target *url.URL, route *route, body []byte, code wire.Code) string {
+	text, query, taken := diagnosis.RedactValue(target.EscapedPath()), target.Query(), url.Values{}
+	for _, name := range route.parameters {
+		if query.Has(name) {
+			taken.Set(name, diagnosis.RedactValue(query.Get(name)))
+		}
+	}
+	if len(taken) > 0 {
+		text += "?" + taken.Encode()
+	}
+	switch {
+	case len(body) == 0:
+		return text
+	case code == wire.Code_CODE_INVALID_ARGUMENT || code == wire.Code_CODE_TOO_LARGE:
+		return fmt.Sprintf("%s (%d bytes)", text, len(body))
+	}
+	return text + " " + diagnosis.FormatDocument(body)
 }
 
 func isAdminMethod(service, method string) bool {
