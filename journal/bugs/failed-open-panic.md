@@ -11,4 +11,4 @@ Found by a model that saw `TestFailedRewriteDuringOpenIsReturned` panic on a loa
 
 **Test.** With only the test's change, four processes each panicked within 205 runs. With the fix, 636 runs passed.
 
-**Cost.** After such a failure, the directory stays locked until the process exits. An error of `Open`'s own file operations can still meet a running compaction.
+**Cost.** After such a failure, the directory stays locked until the process exits. An error of `Open`'s own file operations [was fixed later](start-on-a-full-volume.md).

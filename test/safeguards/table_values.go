@@ -55,10 +55,10 @@ var valueSafeguards = []safeguard{
 	},
 	{
 		name: "value-in-linked-segment", guard: test{"internal/storage/mvcc", "TestLogDoesNotOverwriteALinkedSegment/running"}, expected: lostValueError,
-		edits: []edit{replace("return s.link != nil", "return false")},
+		edits: []edit{replace("return s.link != nil ||", "return")},
 	},
 	{
 		name: "value-in-recovered-segment", guard: test{"internal/storage/mvcc", "TestLogDoesNotOverwriteALinkedSegment/restarted"}, expected: lostValueError,
-		edits: []edit{replace("l.valueFiles.HasEarlierLinks()", "false")},
+		edits: []edit{replace("s.store.hasEarlierLinks", "false")},
 	},
 }

@@ -319,6 +319,9 @@ func (n *Node) monitorDisk(ctx context.Context) error {
 			message := "the disk is nearly full"
 			if wasFull {
 				message = "the disk has space again"
+				if err := n.directory.AdjustBallast(); err != nil {
+					return fmt.Errorf("allocate the ballast in %s: %w", n.config.DataDirectory, err)
+				}
 			}
 			n.config.Logger.Warn(message, "available_bytes", usage.AvailableBytes, "reserve_bytes", usage.ReserveBytes())
 		}

@@ -35,6 +35,16 @@ func (r *Replica) checkDeletionSpace() wire.Code {
 	return wire.Code_CODE_OK
 }
 
+// MeasureLockedBytes returns what the resolutions of the applied locks may store. No replica can refuse those (X3).
+func (d *shardData) MeasureLockedBytes() (byteCount int64) {
+	for _, record := range d.records {
+		for _, write := range record.Writes {
+			byteCount += int64(len(write.Key) + len(write.Value))
+		}
+	}
+	return byteCount
+}
+
 // delayWrite takes the result of checkSpace, and reports whether it has delayed or refused call.
 // A write waits for the leader's recent writes in order, since among retries some would never get their turn.
 func (r *Replica) delayWrite(call *Call, code wire.Code) bool {

@@ -31,6 +31,8 @@ type slot struct {
 	// early holds the first messages, from firstEarlyAt on, for a replica without state.
 	early        []envelope
 	firstEarlyAt time.Duration
+	// lockedBytes is the disk space that is reserved for the resolutions of the replica's locks.
+	lockedBytes int64
 	// These mirror membership in the worker's lists.
 	isActive, isWaiting, isTicking, isTickDeferred bool
 }
@@ -107,6 +109,7 @@ func (w *worker) openReplica(slot *slot, stored mvcc.StoredShard) error {
 		return err
 	}
 	slot.replica, slot.log = replica, log
+	w.reserveLockedBytes(slot, replica.MeasureLockedBytes())
 	s.registry.set(slot.id, replica)
 	w.startTicking(slot)
 	w.isTickDue.Store(true) // The right half of a split campaigns at once.
@@ -125,6 +128,7 @@ func (w *worker) closeReplica(slot *slot) {
 	if slot.replica != nil {
 		slot.replica.Close()
 		slot.replica = nil
+		w.reserveLockedBytes(slot, 0)
 		w.store.registry.set(slot.id, nil)
 	}
 }

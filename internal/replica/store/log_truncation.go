@@ -114,6 +114,9 @@ func (t *logTruncator) truncateIfDue() error {
 	} else {
 		t.blockedCount.Store(0)
 	}
+	if err == nil && t.space.IsFull() {
+		return t.log.DeleteSurplusSpares()
+	}
 	return err
 }
 

@@ -5,6 +5,9 @@ import "github.com/driftproof/driftproof/internal/base/keyspace"
 // maxCycleEntryBytes bounds the entries that a worker receives in one cycle; the message that crosses it still fits.
 const maxCycleEntryBytes = 2 << 20
 
+// maxCycleBatchBytes bounds the writes that a worker applies in one cycle; those of the replica that crosses it still fit.
+const maxCycleBatchBytes = 2 * maxCycleEntryBytes
+
 // messageBudget spreads a backlog of Raft entries over several cycles. Replicas that catch up would otherwise hold up
 // requests, and make batches so large that each seals a memtable. The messages of one shard stay in order.
 type messageBudget struct {

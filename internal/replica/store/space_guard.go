@@ -63,12 +63,18 @@ func (g *spaceGuard) admitAppend(slot *slot, received envelope) (isAdmitted bool
 		return true, nil
 	}
 	isNeeded := len(message.Context) == neededContextBytes
+	class, isInFlight := diskspace.Quorum, message.GetCommit() <= max(lastIndex, message.GetIndex())
+	if slot.id != keyspace.CatalogShard {
+		class = classifyEntries(message.Entries)
+	}
+	switch {
 	// A leader refuses puts and deletes only for the sake of a follower that it needs.
-	switch class := classifyEntries(message.Entries); {
-	case class != diskspace.Quorum && !isNeeded && slot.id != keyspace.CatalogShard:
+	case class != diskspace.Quorum && !isNeeded:
 		isAdmitted = space.Allocate(class, byteCount)
-	// The leader bounds the uncommitted entries.
-	case message.GetCommit() <= max(lastIndex, message.GetIndex()):
+	case class != diskspace.Quorum && isInFlight:
+		isAdmitted = space.Allocate(diskspace.Cleanup, byteCount)
+	// These entries are small, and the deletion of a tenant may be the only way to free the disk.
+	case isInFlight:
 		space.RecordAllocation(byteCount)
 		isAdmitted = true
 	// Only the whole backlog lets the shard commit again.
@@ -79,24 +85,6 @@ func (g *spaceGuard) admitAppend(slot *slot, received envelope) (isAdmitted bool
 		return true, nil
 	}
 	return false, g.recordRefusal(slot.replica.State().Shard, lastIndex, isNeeded)
-}
-
-// classifyEntries counts a retry record as a delete. It leaves it to the application of entries to report a malformed command.
-func classifyEntries(entries []*raftpb.Entry) diskspace.Class {
-	class := diskspace.Quorum
-	for _, entry := range entries {
-		var command wire.Command
-		if entry.GetType() != raftpb.EntryNormal || command.UnmarshalVTUnsafe(entry.Data) != nil {
-			continue
-		}
-		for _, mutation := range command.Mutations {
-			if mutation.Kind == wire.MutationKind_MUTATION_KIND_PUT {
-				return diskspace.Replication
-			}
-			class = diskspace.Deletion
-		}
-	}
-	return class
 }
 
 // recordRefusal returns the message for the shard's leader, or nil if it has had one for this attempt or cannot read it.

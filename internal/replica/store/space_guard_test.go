@@ -107,12 +107,16 @@ func (f *storeFixture) getLastIndex() uint64 {
 // deliverCommittedEntry sends the next entry of testShard from node 2, and returns the control messages that the store then sends.
 // neededContext is nil, or what markNeededAppend sets.
 func (f *storeFixture) deliverCommittedEntry(kind wire.MutationKind, neededContext []byte) []*wire.ReplicaMessage {
+	command := &wire.Command{Mutations: []*wire.Mutation{{Kind: kind, Key: []byte("key"), Value: []byte("value")}}}
+	return f.deliverCommand(command, f.getLastIndex()+1, neededContext)
+}
+
+func (f *storeFixture) deliverCommand(command *wire.Command, commitIndex uint64, neededContext []byte) []*wire.ReplicaMessage {
 	index := f.getLastIndex()
 	term, err := f.store.workers[0].slots[testShard].log.Term(index)
 	require.NoError(f, err)
-	command := &wire.Command{Mutations: []*wire.Mutation{{Kind: kind, Key: []byte("key"), Value: []byte("value")}}}
 	return f.deliverMessage(testShard, f.livePeers[2].GetBoot(), consensus.Message{Raft: &raftpb.Message{
-		Type: raftpb.MsgApp.Enum(), From: new(uint64(2)), To: new(uint64(1)), Term: new(term + 1), Index: &index, LogTerm: &term, Commit: new(index + 1),
+		Type: raftpb.MsgApp.Enum(), From: new(uint64(2)), To: new(uint64(1)), Term: new(term + 1), Index: &index, LogTerm: &term, Commit: &commitIndex,
 		Entries: []*raftpb.Entry{{Index: new(index + 1), Term: new(term + 1), Data: wire.Marshal(command)}}, Context: neededContext,
 	}})
 }

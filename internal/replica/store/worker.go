@@ -52,14 +52,16 @@ type worker struct {
 	ordered []*slot
 	// active slots have input for this cycle. waiting slots have messages that wait for a sync.
 	active, waiting []*slot
-	spareInbox      []input
-	conditions      consensus.Conditions
-	batch           *mvcc.Batch
-	reader          *mvcc.Reader
-	cache           *shard.Cache
-	outbox          outbox
-	prober          prober
-	gets            []shard.Read
+	// postponed slots are active, but come first in the next cycle.
+	postponed  []*slot
+	spareInbox []input
+	conditions consensus.Conditions
+	batch      *mvcc.Batch
+	reader     *mvcc.Reader
+	cache      *shard.Cache
+	outbox     outbox
+	prober     prober
+	gets       []shard.Read
 	// demand is the highest timestamp that this cycle used or, if isBlocked, could not use.
 	demand    hlc.Timestamp
 	isBlocked bool
@@ -241,8 +243,13 @@ func (w *worker) activateSynced() {
 	})
 }
 
+// advanceReplicas postpones the replicas that follow a full batch. After a crash, every replica may have entries to apply.
 func (w *worker) advanceReplicas() {
-	for _, slot := range w.active {
+	for index, slot := range w.active {
+		if w.batch != nil && w.batch.MeasureBytes() >= maxCycleBatchBytes {
+			w.postponed, w.active = append(w.postponed, w.active[index:]...), w.active[:index]
+			break
+		}
 		if slot.replica == nil || slot.replica.IsRemoved() {
 			continue
 		}
@@ -271,6 +278,7 @@ func (w *worker) finishReplicas() {
 	w.active = slices.DeleteFunc(w.active, func(slot *slot) bool {
 		if slot.replica != nil {
 			slot.replica.Finish()
+			w.reserveLockedBytes(slot, slot.replica.MeasureLockedBytes())
 			if slot.replica.IsRemoved() {
 				w.destroyReplica(slot)
 			}
@@ -278,6 +286,7 @@ func (w *worker) finishReplicas() {
 		slot.isActive = slot.replica != nil && slot.replica.HasWork()
 		return !slot.isActive
 	})
+	w.active, w.postponed = slices.Insert(w.active, 0, w.postponed...), nil
 	for _, function := range w.afterCommit {
 		function()
 	}

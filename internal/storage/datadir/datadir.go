@@ -1,6 +1,7 @@
 // Package datadir owns a node's data directory: its lock, its identity, and the lifecycle of its storage.
 //
 //	LOCK             held by the running process
+//	BALLAST          disk space for a start on a full volume
 //	identity         disk token, start count, cluster ID, node ID, address, bootstrap plan, cluster version
 //	addresses        the address book, which is only a hint
 //	absent-nodes     the IDs of the nodes that are lost or inactive
@@ -101,6 +102,9 @@ func (d *Directory) recover(wallTime time.Duration) error {
 		return err
 	}
 	if err := d.loadReservations(); err != nil {
+		return err
+	}
+	if err := d.AdjustBallast(); err != nil {
 		return err
 	}
 	// A killed process may have left the identity's rename unsynced. The renames below depend on it.

@@ -25,7 +25,7 @@ const (
 // ErrNoSpace ends work that would pass the floor of its class.
 var ErrNoSpace = errors.New("the disk has too little free space")
 
-// Class is a kind of work. The log entries in flight have no class, and use what Cleanup leaves.
+// Class is a kind of work. The log entries in flight that store no tenant's data have no class, and use what Cleanup leaves.
 type Class int
 
 const (
@@ -37,7 +37,7 @@ const (
 	Deletion
 	// Quorum is replication that the shard's majority needs, or that has neither puts nor deletes.
 	Quorum
-	// Cleanup copies live data in order to free garbage.
+	// Cleanup copies live data in order to free garbage, and completes the writes in flight that a majority needs.
 	Cleanup
 )
 
@@ -84,6 +84,8 @@ type Allocator struct {
 	allocatedBytes, settledBytes atomic.Uint64
 	// countDeferredBytes is the argument of TrackDeferredWrites.
 	countDeferredBytes atomic.Pointer[func() uint64]
+	// reservedBytes is the sum of the arguments of AdjustReservation.
+	reservedBytes atomic.Int64
 	// history holds allocatedBytes at the last samples, oldest first.
 	history [pendingSampleCount]uint64
 }
@@ -101,12 +103,18 @@ func (a *Allocator) TrackDeferredWrites(countBytes func() uint64) {
 	a.countDeferredBytes.Store(&countBytes)
 }
 
+// AdjustReservation keeps byteCount bytes from all classes, for a later write that cannot be refused. A negative count returns them.
+func (a *Allocator) AdjustReservation(byteCount int64) { a.reservedBytes.Add(byteCount) }
+
 func (a *Allocator) computeFreeBytes(usage Usage, class Class) uint64 {
-	return subtractBytes(usage.GetFreeBytes(class), (*a.countDeferredBytes.Load())())
+	return subtractBytes(usage.GetFreeBytes(class), (*a.countDeferredBytes.Load())()+uint64(a.reservedBytes.Load()))
 }
 
-func (a *Allocator) readUsage() (Usage, error) {
-	usage, err := a.fileSystem.GetDiskUsage(a.path)
+func (a *Allocator) readUsage() (Usage, error) { return ReadUsage(a.fileSystem, a.path) }
+
+// ReadUsage returns the state of the volume that holds path.
+func ReadUsage(fileSystem vfs.FS, path string) (Usage, error) {
+	usage, err := fileSystem.GetDiskUsage(path)
 	if errors.Is(err, vfs.ErrUnsupported) {
 		return Usage{}, nil
 	}

@@ -198,6 +198,14 @@ func (b *Batch) Commit() error {
 	return nil
 }
 
+// MeasureBytes returns the size of the writes so far, including their separated values.
+func (b *Batch) MeasureBytes() int {
+	if b.writes == nil {
+		return 0
+	}
+	return b.writes.Len() + int(b.separatedBytes)
+}
+
 // GetWriteDelay returns how long the caller should pause after Commit. It must be called before, since Commit releases the batch.
 func (b *Batch) GetWriteDelay() time.Duration {
 	if b.writes == nil {

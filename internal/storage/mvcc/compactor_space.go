@@ -17,6 +17,10 @@ const (
 	flushSpaceTimeout, spacePollInterval = 3 * time.Second, 5 * time.Millisecond
 	// maxCreditBytes bounds the writes of compactions between two reads of the free space.
 	maxCreditBytes = 256 << 10
+	// A table's index has a key for each block, which has at least 3.6 KiB. indexedBlockBytes is lower, to cover the index's second level.
+	indexedBlockBytes = 3 << 10
+	// A manifest is replaced at 1/manifestSpaceDivisor of the space for cleanup. Pebble keeps the previous one too.
+	manifestSpaceDivisor = 4
 )
 
 // DiskSpace is the part of diskspace.Allocator that the engine uses.
@@ -27,9 +31,21 @@ type DiskSpace interface {
 	TrackDeferredWrites(countBytes func() uint64)
 }
 
-// countDeferredBytes returns the most that flushes, blob file rewrites and the cleaner will write, which cannot stop halfway.
+// countDeferredBytes returns the most that flushes, blob file rewrites, the cleaner and the next manifest will write, which cannot stop halfway.
 func (c *compactor) countDeferredBytes() uint64 {
-	return uint64(c.engine.pendingWork.countUnflushedBytes() + c.copyingBytes.Load())
+	work := &c.engine.pendingWork
+	return uint64(work.countUnflushedBytes() + work.indexes.countUnflushedBytes() + c.copyingBytes.Load() + c.engine.manifests.initialBytes.Load())
+}
+
+// measureIndexBytes returns the most that batch adds to the indexes of tables. Between two versions of a key, an index repeats the whole key.
+func measureIndexBytes(batch *pebble.Batch) int64 {
+	var product int64
+	reader := batch.Reader()
+	// The commit reports a malformed batch.
+	for _, key, value, isValid, _ := reader.Next(); isValid; _, key, value, isValid, _ = reader.Next() {
+		product += int64(len(key) * (len(key) + min(len(value), minBlobValueBytes)))
+	}
+	return product / indexedBlockBytes
 }
 
 func (c *compactor) readFreeBytes() uint64 {

@@ -98,3 +98,38 @@ func TestFlushWaitsForTheSpaceOfACompactionsOutput(t *testing.T) {
 	require.NoError(t, load.Flush())
 	require.False(t, isExhausted.Load(), "the files exceeded the capacity of %d bytes", capacityBytes)
 }
+
+func TestFlushWritesNoMoreThanTheDeferredBytes(t *testing.T) {
+	for _, keyBytes := range []int{100, 1000, 2000, 4000} {
+		f := newFixture(t, Options{ManualFlush: true})
+		// Every block ends between two versions of a key, where the index needs the whole key.
+		f.write(func(batch *Batch) {
+			for index := range 2 << 20 / keyBytes {
+				putVersion(batch, string(makeNoise(hlc.Timestamp(index), keyBytes)), 1, []byte{})
+			}
+		})
+		require.NoError(t, f.Flush())
+		f.write(func(batch *Batch) {
+			for index := range 2 << 20 / keyBytes {
+				putVersion(batch, string(makeNoise(hlc.Timestamp(index), keyBytes)), 2, nil)
+			}
+		})
+		require.NoError(t, f.Flush())
+		f.sweepAll(testShard, keyspace.FullSpan(), 2)
+		deferredBytes, initialBytes := f.compactor.countDeferredBytes(), f.measureFileBytes()
+		require.NoError(t, f.Flush())
+		require.LessOrEqual(t, f.measureFileBytes()-initialBytes, int64(deferredBytes), "keys of %d bytes", keyBytes)
+		require.Less(t, f.compactor.countDeferredBytes(), uint64(1<<10))
+	}
+}
+
+func TestManifestStaysWithinTheSpaceForCleanup(t *testing.T) {
+	space := newLimitedSpace(1<<30, false)
+	space.reserveBytes.Store(8 << 20)
+	f := newFixture(t, Options{ManualFlush: true, Space: space})
+	for range 100 {
+		f.put(string(makeNoise(1, 4000)), 1, []byte{})
+		require.NoError(t, f.compactor.compactRanges(t.Context(), makeTagRange(tagVersion)))
+	}
+	require.Less(t, f.manifests.newest.writtenBytes, space.ReadCleanupBytes()/2)
+}

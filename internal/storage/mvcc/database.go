@@ -61,6 +61,7 @@ func (d *database) applyBatch(batch *pebble.Batch) error {
 	err := d.getFailure()
 	if err == nil {
 		d.pendingWork.committed.Add(int64(batch.Len()) + int64(batch.Count())*memtableEntryBytes)
+		d.pendingWork.indexes.committed.Add(measureIndexBytes(batch))
 		err = d.fail(batch.Commit(pebble.NoSync))
 	}
 	return errors.Join(err, batch.Close())

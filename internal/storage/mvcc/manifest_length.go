@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -20,6 +21,8 @@ const manifestLengthName, manifestLengthFormat, manifestPrefix = "SYNCED_LENGTH"
 type manifestTracker struct {
 	engine *Engine
 	newest *manifestFile
+	// initialBytes is the size of the current manifest's list of all tables, which the next manifest repeats.
+	initialBytes atomic.Int64
 }
 
 // manifestFile records its synced length. Pebble serializes the calls.
@@ -57,6 +60,7 @@ func (t *manifestTracker) trackManifest(file vfs.File, number uint64) (vfs.File,
 func (t *manifestTracker) activateManifest(info pebble.ManifestCreateInfo) {
 	if info.Err == nil {
 		t.newest.isCurrent = true
+		t.initialBytes.Store(int64(t.newest.writtenBytes))
 		_ = t.engine.fail(t.newest.saveLength())
 	}
 }

@@ -17,8 +17,6 @@ import (
 
 // monitoredFS fails the engine at the first disk error, with the file's name (S6). Pebble reports the errors of its
 // background work through different callbacks, through its log or not at all, and retries that work without limit.
-//
-// It covers the operations that occur after Open, whose own errors reach the caller.
 type monitoredFS struct {
 	vfs.FS
 	engine *Engine
@@ -26,8 +24,11 @@ type monitoredFS struct {
 
 // reportError returns err, and first fails the engine unless err is one that a healthy disk returns too.
 func (m monitoredFS) reportError(operation, path string, err error) error {
+	isOpening := m.engine.isOpening.Load()
 	switch {
-	case err == nil, errors.Is(err, io.EOF), errors.Is(err, fs.ErrNotExist), errors.Is(err, syscall.EMFILE), errors.Is(err, syscall.ENFILE):
+	case err == nil, errors.Is(err, io.EOF), errors.Is(err, fs.ErrNotExist):
+		return err
+	case !isOpening && (errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)):
 		return err
 	case errors.Is(err, pebble.ErrCancelledCompaction), errors.Is(err, diskspace.ErrNoSpace):
 		return err // It is from tableFS, before the disk is exhausted.
@@ -38,7 +39,28 @@ func (m monitoredFS) reportError(operation, path string, err error) error {
 		err = &fs.PathError{Op: operation, Path: path, Err: err}
 	}
 	_ = m.engine.fail(err)
+	// The error path of Pebble's Open closes the file cache, but still lets compactions start, which then panic.
+	if isOpening {
+		m.engine.suspendBackgroundWork()
+	}
 	return err
+}
+
+// reportOpeningError is reportError for an operation whose other callers handle its errors.
+func (m monitoredFS) reportOpeningError(operation, path string, err error) error {
+	if m.engine.isOpening.Load() {
+		return m.reportError(operation, path, err)
+	}
+	return err
+}
+
+func (m monitoredFS) Rename(oldPath, newPath string) error {
+	return m.reportOpeningError("rename", oldPath, m.FS.Rename(oldPath, newPath))
+}
+
+func (m monitoredFS) List(path string) ([]string, error) {
+	names, err := m.FS.List(path)
+	return names, m.reportOpeningError("list", path, err)
 }
 
 func (m monitoredFS) monitorFile(operation, path string, file vfs.File, err error) (vfs.File, error) {

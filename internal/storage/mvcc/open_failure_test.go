@@ -3,6 +3,8 @@ package mvcc
 import (
 	"log/slog"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -52,4 +54,33 @@ func TestFailedRewriteDuringOpenIsReturned(t *testing.T) {
 	case <-time.After(faultTimeout):
 		t.Fatal("Open did not return")
 	}
+}
+
+// Pebble's scheduler starts a due compaction every 100 ms, also after a failed Open.
+func TestFailedOpenStartsNoCompaction(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, Options{ManualFlush: true})
+	for timestamp := hlc.Timestamp(1); timestamp <= 20; timestamp++ {
+		f.put("key", timestamp, []byte("value"))
+		require.NoError(t, f.Flush())
+	}
+	var operationCount atomic.Int32
+	for _, kind := range []errorfs.OpKind{errorfs.OpCreate, errorfs.OpFileWrite, errorfs.OpFileSync, errorfs.OpRename} {
+		var hasFailed atomic.Bool
+		fileSystem := errorfs.Wrap(f.fs.CrashClone(vfs.CrashCloneCfg{}), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if hasFailed.Load() && isTableOrBlobFile(operation.Path) {
+				operationCount.Add(1)
+			}
+			if operation.Kind == kind && strings.HasSuffix(operation.Path, ".dbtmp") {
+				hasFailed.Store(true)
+				time.Sleep(300 * time.Millisecond)
+				return syscall.ENOSPC
+			}
+			return nil
+		}))
+		_, err := Open(testDirectory, Options{Logger: f.options.Logger, FS: fileSystem})
+		require.ErrorIs(t, err, syscall.ENOSPC)
+	}
+	time.Sleep(300 * time.Millisecond)
+	require.Zero(t, operationCount.Load(), "operations on tables after the failure")
 }

@@ -117,6 +117,7 @@ func (e *Engine) makePebbleOptions() *pebble.Options {
 		L0CompactionThreshold:       4,
 		LBaseMaxBytes:               2 * memtableBytes,
 		L0StopWritesThreshold:       100,
+		MaxManifestFileSize:         int64(e.options.Space.ReadCleanupBytes() / manifestSpaceDivisor),
 		MaxOpenFiles:                e.options.MaxOpenFiles - e.options.getOpenValueFileCount(),
 		BlockPropertyCollectors:     []func() pebble.BlockPropertyCollector{newSizeCollector, newTimestampCollector, newExpiryCollector},
 		CompactionConcurrencyRange:  e.compactor.getConcurrency,
@@ -126,9 +127,13 @@ func (e *Engine) makePebbleOptions() *pebble.Options {
 				e.reclaimer.unflushedBytes.Store(0)
 				e.separated.unflushedBytes.Store(0)
 				e.compactor.isFlushStarting.Store(!e.isOpening.Load())
-				e.pendingWork.flushing.Store(e.pendingWork.committed.Load())
+				e.pendingWork.beginFlush()
+				e.pendingWork.indexes.beginFlush()
 			},
-			FlushEnd:             func(pebble.FlushInfo) { e.pendingWork.flushed.Store(e.pendingWork.flushing.Load()) },
+			FlushEnd: func(pebble.FlushInfo) {
+				e.pendingWork.endFlush()
+				e.pendingWork.indexes.endFlush()
+			},
 			CompactionEnd:        e.compactor.finishCompaction,
 			ManifestCreated:      e.manifests.activateManifest,
 			BlobFileRewriteBegin: e.rewrites.beginRewrite,

@@ -50,12 +50,28 @@ const (
 	rewriteCategory    vfs.DiskWriteCategory = "pebble-blob-file-rewrite"
 )
 
-// pendingWork estimates how far background work is behind the writes.
-type pendingWork struct {
-	database *database
+// unflushedCounter follows a quantity of the memtables.
+type unflushedCounter struct {
 	// flushed <= flushing <= committed count bytes. The first two are committed at the start of the last finished and the last
 	// started flush, so committed-flushed is too low by what the newest memtable held then.
 	committed, flushing, flushed atomic.Int64
+}
+
+func (c *unflushedCounter) beginFlush() { c.flushing.Store(c.committed.Load()) }
+
+func (c *unflushedCounter) endFlush() { c.flushed.Store(c.flushing.Load()) }
+
+func (c *unflushedCounter) countUnflushedBytes() int64 {
+	flushedBytes := c.flushed.Load()
+	return c.committed.Load() - flushedBytes
+}
+
+// pendingWork estimates how far background work is behind the writes.
+type pendingWork struct {
+	database *database
+	// unflushedCounter counts the size of the memtables, and indexes what their tables' index blocks will add to that.
+	unflushedCounter
+	indexes unflushedCounter
 	// sublevelCount is the depth of level 0 at the last SamplePendingWork.
 	sublevelCount atomic.Int32
 	// exceedsFilterCache is set if the tables' filters did not fit in the block cache at the last SamplePendingWork.
@@ -97,11 +113,6 @@ func (p *pendingWork) paceTableWrite(category vfs.DiskWriteCategory) {
 	default:
 		p.database.options.Pace(p.computeSecondaryUrgency(float64(p.sublevelCount.Load()), minUrgentSublevels, maxUrgentSublevels))
 	}
-}
-
-func (p *pendingWork) countUnflushedBytes() int64 {
-	flushedBytes := p.flushed.Load()
-	return p.committed.Load() - flushedBytes
 }
 
 func (p *pendingWork) countUnflushedMemtables() float64 {

@@ -34,7 +34,7 @@ func (e *Engine) GetValueFiles() *valuefile.Store { return e.valueFiles }
 
 // separateValue returns what Pebble stores for version, and the length of its value if that is a pointer.
 func (b *Batch) separateValue(version Version, location valuefile.Location) (stored []byte, separatedBytes uint32) {
-	if !b.isWorthSeparating(version.Value) || location.Segment == nil {
+	if !b.isWorthSeparating(version.Value, location) || location.Segment == nil {
 		return version.Value, 0
 	}
 	pointer, isLinked := b.fileReferences.MakePointer(location, version.Value)
@@ -46,11 +46,13 @@ func (b *Batch) separateValue(version Version, location valuefile.Location) (sto
 	return b.scratch, pointer.Length
 }
 
-func (b *Batch) isWorthSeparating(value []byte) bool {
+// isWorthSeparating ignores the share of large values in a recovered segment, so that a replay takes no more space than the first application did.
+func (b *Batch) isWorthSeparating(value []byte, location valuefile.Location) bool {
 	if b.engine.options.SeparatesEagerly {
 		return len(value) >= minEagerlySeparatedBytes && !b.isCompressible(value)
 	}
-	return len(value) >= minSeparatedBytes && !b.isCompressible(value) && b.engine.valueFiles.CountCandidate(len(value)) >= minSeparatedShare
+	return len(value) >= minSeparatedBytes && !b.isCompressible(value) &&
+		(location.IsRecovered() || b.engine.valueFiles.CountCandidate(len(value)) >= minSeparatedShare)
 }
 
 // isCompressible reports whether the start of value shrinks by a third, which outweighs the larger share of garbage in Pebble's files.

@@ -133,7 +133,7 @@ func Open(directory string, options Options) (*Log, error) {
 	}
 	err := l.load(cmp.Or(options.Logger, slog.Default()))
 	if err == nil {
-		err = l.holdEarlierLinks()
+		err = l.offerRecoveredValues()
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open raft log in %s: %w", directory, err), l.closeFiles())

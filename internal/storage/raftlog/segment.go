@@ -37,7 +37,7 @@ type segment struct {
 	fileBytes     int64
 	start         position           // of the file's first payload byte
 	firstSequence Sequence           // every sector with a lower sequence is stale
-	values        *valuefile.Segment // nil without Options.ValueFiles, and in a segment of an earlier process
+	values        *valuefile.Segment // nil without Options.ValueFiles
 
 	// Only the caller of Sync and Truncate uses these.
 	earlierLink    valuefile.FileReferences // the value file that an earlier process has linked to this segment

@@ -124,11 +124,22 @@ func (l *Log) resizeSegment(target *segment, fileBytes int64) error {
 
 // deleteIdleSpare gives back the space of one spare if the write rate no longer needs it.
 func (l *Log) deleteIdleSpare() error {
-	l.truncateCount++
-	if l.truncateCount < idleTruncateCount || len(l.spares) <= 1 {
+	if l.truncateCount++; l.truncateCount < idleTruncateCount {
 		return nil
 	}
-	last := l.spares[len(l.spares)-1]
-	l.spares = l.spares[:len(l.spares)-1]
-	return l.deleteSegment(last)
+	return l.deleteSpares(max(len(l.spares)-1, 1))
+}
+
+// DeleteSurplusSpares gives back the space of all spares but one. It must not overlap Sync.
+func (l *Log) DeleteSurplusSpares() error { return l.recordError(l.deleteSpares(1)) }
+
+func (l *Log) deleteSpares(keepCount int) error {
+	for len(l.spares) > keepCount {
+		last := l.spares[len(l.spares)-1]
+		l.spares = l.spares[:len(l.spares)-1]
+		if err := l.deleteSegment(last); err != nil {
+			return err
+		}
+	}
+	return nil
 }

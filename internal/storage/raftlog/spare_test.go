@@ -42,3 +42,12 @@ func TestWriteAfterSwitchSurvivesPowerLoss(t *testing.T) {
 		})
 	}
 }
+
+func TestSurplusSparesReturnTheirSpace(t *testing.T) {
+	log := openLog(t, vfs.NewMem())
+	syncEntries(t, log.OpenGroup(firstGroup), 6*testSegmentBytes/blockBytes, 10)
+	truncateLog(t, log, allowAll, 0)
+	require.Greater(t, len(log.spares), 2)
+	require.NoError(t, log.DeleteSurplusSpares())
+	require.Equal(t, int64(len(log.segments)+1)*testSegmentBytes, log.Size())
+}

@@ -34,13 +34,15 @@ func (l *Log) offerValues(offered *segment) {
 	}
 }
 
-// holdEarlierLinks keeps the cleaner from the value files of the recovered segments, until the log drops those.
-func (l *Log) holdEarlierLinks() (err error) {
+// offerRecoveredValues lets the replay point to the values in the recovered segments, since a second copy may not fit on the disk.
+// It also keeps the cleaner from the earlier value files of those segments, until the log drops them.
+func (l *Log) offerRecoveredValues() (err error) {
 	if l.valueFiles == nil {
 		return nil
 	}
 	firstSectors := make([][]byte, len(l.segments))
 	for index, recovered := range l.segments {
+		recovered.values = l.valueFiles.NewRecoveredSegment(l.getSegmentPath(recovered.number), recovered.fileBytes, recovered.usedBytes)
 		if firstSectors[index], err = valuefile.ReadFirstSector(recovered.file); err != nil {
 			return err
 		}
@@ -54,12 +56,8 @@ func (l *Log) holdEarlierLinks() (err error) {
 
 // closeValues ends the offer of a dropped segment, and reports whether the engine may have pointers to it (G7).
 func (l *Log) closeValues(dropped *segment, isRecyclable bool) bool {
-	if dropped.values == nil {
-		dropped.earlierLink.Release()
-		// safeguard: value-in-recovered-segment
-		return l.valueFiles != nil && l.valueFiles.HasEarlierLinks()
-	}
-	return dropped.values.Close(isRecyclable)
+	dropped.earlierLink.Release()
+	return dropped.values != nil && dropped.values.Close(isRecyclable)
 }
 
 // isLinkingSegments reports whether the engine keeps one of the last two segments. The active one is linked only after its first frames.

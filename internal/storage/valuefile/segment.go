@@ -18,6 +18,8 @@ type Segment struct {
 	store *Store
 	path  string
 	size  int64
+	// recoveredBytes is the payload that an earlier process has written. That may have linked the file under another name.
+	recoveredBytes int64
 
 	isLinked atomic.Bool
 
@@ -42,6 +44,9 @@ func (l Location) LocatePart(data, part []byte) Location {
 	return Location{l.Segment, l.Offset + int64(offset)}
 }
 
+// IsRecovered reports whether an earlier process wrote the bytes at l.
+func (l Location) IsRecovered() bool { return l.Segment != nil && l.Offset < l.Segment.recoveredBytes }
+
 // CountCandidate counts a logged value that could get a pointer, and returns the share of such values in the recent segments.
 func (s *Store) CountCandidate(length int) float64 {
 	s.candidateBytes.Add(int64(length))
@@ -56,6 +61,12 @@ func (s *Store) NewSegment(path string, size int64) *Segment {
 	return &Segment{store: s, path: path, size: size}
 }
 
+// NewRecoveredSegment offers a file of the log in which an earlier process has written usedBytes. It gets a link of its own,
+// because an earlier link may be a separate and shorter file, as in a copy of the directory.
+func (s *Store) NewRecoveredSegment(path string, size, usedBytes int64) *Segment {
+	return &Segment{store: s, path: path, size: size, recoveredBytes: usedBytes / SectorBytes * SectorPayloadBytes}
+}
+
 // IsLinked reports whether the Store has the file. s may be nil.
 func (s *Segment) IsLinked() bool { return s != nil && s.isLinked.Load() }
 
@@ -66,12 +77,14 @@ func (s *Segment) Close(isRecyclable bool) (isLinked bool) {
 	defer s.mutex.Unlock()
 	// safeguard: value-in-open-segment
 	s.isClosed = true
+	// safeguard: value-in-recovered-segment
+	mayHaveEarlierLink := s.recoveredBytes > 0 && s.store.hasEarlierLinks
 	if s.link != nil {
-		s.link.isRecyclable.Store(isRecyclable)
+		s.link.isRecyclable.Store(isRecyclable && s.recoveredBytes == 0)
 		s.link.holdCount.Add(-1)
 	}
 	// safeguard: value-in-linked-segment
-	return s.link != nil
+	return s.link != nil || mayHaveEarlierLink
 }
 
 // MakePointer returns a pointer to value, a copy of which is at location, and holds its file. It reports false if the segment is

@@ -123,9 +123,6 @@ func (s *Store) Close() (err error) {
 	return err
 }
 
-// HasEarlierLinks reports whether Open found a linked segment.
-func (s *Store) HasEarlierLinks() bool { return s.hasEarlierLinks }
-
 // Size returns the total size of the files, including those that the log still shares.
 func (s *Store) Size() int64 { return s.size.Load() }
 
