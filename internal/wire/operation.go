@@ -64,6 +64,7 @@ var operationProperties = map[Operation]OperationProperties{
 
 	Operation_OPERATION_TRANSACTION:     {Effect: EffectStore, Cost: CostExempt},
 	Operation_OPERATION_FENCE:           {Effect: EffectChange, Cost: CostExempt, IsIdempotent: true},
+	Operation_OPERATION_FENCE_ROLLBACKS: {Effect: EffectChange, Cost: CostExempt, IsIdempotent: true},
 	Operation_OPERATION_CHANGE_REPLICAS: {Effect: EffectChange, Cost: CostExempt, IsIdempotent: true},
 	Operation_OPERATION_TRANSFER_LEADER: {Effect: EffectChange, Cost: CostExempt, IsIdempotent: true},
 	Operation_OPERATION_SPLIT:           {Effect: EffectChange, Cost: CostExempt, IsIdempotent: true},

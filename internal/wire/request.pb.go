@@ -82,6 +82,9 @@ const (
 	// those that an earlier attempt has applied, and unmatched_count whose condition fails. All attempts have the same first_attempt.
 	// steps, after, request_id, first_attempt, is_first_attempt -> timestamp (at or above those of the writes), item_count, unmatched_count.
 	Operation_OPERATION_BULK_WRITE Operation = 28
+	// Makes the shard refuse the tenant's writes with skips_changed_keys whose first_attempt is below since, which is at most after (I1).
+	// Idempotent, from cluster version 5 on. since, after -> timestamp, route.
+	Operation_OPERATION_FENCE_ROLLBACKS Operation = 29
 	// A transaction over any keys of the tenant, to the leader of its primary key, which is key. The steps have ascending keys.
 	// steps, ranges, read_timestamp, tenant_created_at, after, request_id, first_attempt, is_first_attempt
 	// -> timestamp, items (the sums of the additions), is_repeated; or CODE_CONDITION_FAILED with failed_step; or CODE_CONFLICT.
@@ -148,6 +151,7 @@ var (
 		24:  "OPERATION_ATOMIC_BATCH",
 		25:  "OPERATION_POLL",
 		28:  "OPERATION_BULK_WRITE",
+		29:  "OPERATION_FENCE_ROLLBACKS",
 		40:  "OPERATION_TRANSACT",
 		41:  "OPERATION_PREPARE",
 		42:  "OPERATION_ADMIT",
@@ -188,6 +192,7 @@ var (
 		"OPERATION_ATOMIC_BATCH":         24,
 		"OPERATION_POLL":                 25,
 		"OPERATION_BULK_WRITE":           28,
+		"OPERATION_FENCE_ROLLBACKS":      29,
 		"OPERATION_TRANSACT":             40,
 		"OPERATION_PREPARE":              41,
 		"OPERATION_ADMIT":                42,
@@ -470,6 +475,10 @@ type Request struct {
 	IgnoresGroupLimit bool `protobuf:"varint,70,opt,name=ignores_group_limit,json=ignoresGroupLimit,proto3" json:"ignores_group_limit,omitempty"`
 	// A bulk write skips each key that a client has written above first_attempt (I1). From cluster version 4 on.
 	SkipsChangedKeys bool `protobuf:"varint,460,opt,name=skips_changed_keys,json=skipsChangedKeys,proto3" json:"skips_changed_keys,omitempty"`
+	// As skips_changed_keys, without its exemptions and its fence, so that a delayed bulk write undoes nothing (A4). An earlier build ignores it.
+	KeepsLaterWrites bool `protobuf:"varint,462,opt,name=keeps_later_writes,json=keepsLaterWrites,proto3" json:"keeps_later_writes,omitempty"`
+	// A timestamp read also returns passed_time and accepts_rollback_fences.
+	DescribesLeader bool `protobuf:"varint,461,opt,name=describes_leader,json=describesLeader,proto3" json:"describes_leader,omitempty"`
 	// A scan omits the values.
 	KeysOnly bool `protobuf:"varint,52,opt,name=keys_only,json=keysOnly,proto3" json:"keys_only,omitempty"`
 	// A scan returns item_count, key_bytes and value_bytes in place of items. It ignores since, reverse, limit and with_checksums.
@@ -772,6 +781,20 @@ func (x *Request) GetIgnoresGroupLimit() bool {
 func (x *Request) GetSkipsChangedKeys() bool {
 	if x != nil {
 		return x.SkipsChangedKeys
+	}
+	return false
+}
+
+func (x *Request) GetKeepsLaterWrites() bool {
+	if x != nil {
+		return x.KeepsLaterWrites
+	}
+	return false
+}
+
+func (x *Request) GetDescribesLeader() bool {
+	if x != nil {
+		return x.DescribesLeader
 	}
 	return false
 }
@@ -1679,6 +1702,10 @@ type Response struct {
 	UnmatchedCount uint64      `protobuf:"varint,150,opt,name=unmatched_count,json=unmatchedCount,proto3" json:"unmatched_count,omitempty"`
 	// Set in the response to a timestamp read once every node knows OPERATION_BULK_WRITE and Expiry.
 	AcceptsBulkWrites bool `protobuf:"varint,151,opt,name=accepts_bulk_writes,json=acceptsBulkWrites,proto3" json:"accepts_bulk_writes,omitempty"`
+	// Set once every node knows OPERATION_FENCE_ROLLBACKS.
+	AcceptsRollbackFences bool `protobuf:"varint,460,opt,name=accepts_rollback_fences,json=acceptsRollbackFences,proto3" json:"accepts_rollback_fences,omitempty"`
+	// Every expiry at or below this is due (E2). It is 0 if the leader cannot tell.
+	PassedTime uint64 `protobuf:"fixed64,461,opt,name=passed_time,json=passedTime,proto3" json:"passed_time,omitempty"`
 	// The expiry of value, or 0.
 	ExpiresAt uint64 `protobuf:"fixed64,450,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
 	// The result of a transaction is that of an earlier attempt, and has no items.
@@ -1899,6 +1926,20 @@ func (x *Response) GetAcceptsBulkWrites() bool {
 		return x.AcceptsBulkWrites
 	}
 	return false
+}
+
+func (x *Response) GetAcceptsRollbackFences() bool {
+	if x != nil {
+		return x.AcceptsRollbackFences
+	}
+	return false
+}
+
+func (x *Response) GetPassedTime() uint64 {
+	if x != nil {
+		return x.PassedTime
+	}
+	return 0
 }
 
 func (x *Response) GetExpiresAt() uint64 {
@@ -2253,7 +2294,7 @@ var File_internal_wire_request_proto protoreflect.FileDescriptor
 
 const file_internal_wire_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/request.proto\x12\x16driftproof.internal.v1\x1a\x1dinternal/wire/diagnosis.proto\x1a\x19internal/wire/shard.proto\x1a\x1binternal/wire/version.proto\"\xe6\x10\n" +
+	"\x1binternal/wire/request.proto\x12\x16driftproof.internal.v1\x1a\x1dinternal/wire/diagnosis.proto\x1a\x19internal/wire/shard.proto\x1a\x1binternal/wire/version.proto\"\xc1\x11\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12?\n" +
 	"\toperation\x18\x02 \x01(\x0e2!.driftproof.internal.v1.OperationR\toperation\x12\x19\n" +
@@ -2295,7 +2336,9 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x0fmax_value_bytes\x182 \x01(\rR\rmaxValueBytes\x12\x18\n" +
 	"\areverse\x183 \x01(\bR\areverse\x12.\n" +
 	"\x13ignores_group_limit\x18F \x01(\bR\x11ignoresGroupLimit\x12-\n" +
-	"\x12skips_changed_keys\x18\xcc\x03 \x01(\bR\x10skipsChangedKeys\x12\x1b\n" +
+	"\x12skips_changed_keys\x18\xcc\x03 \x01(\bR\x10skipsChangedKeys\x12-\n" +
+	"\x12keeps_later_writes\x18\xce\x03 \x01(\bR\x10keepsLaterWrites\x12*\n" +
+	"\x10describes_leader\x18\xcd\x03 \x01(\bR\x0fdescribesLeader\x12\x1b\n" +
 	"\tkeys_only\x184 \x01(\bR\bkeysOnly\x12\x1d\n" +
 	"\n" +
 	"usage_only\x18= \x01(\bR\tusageOnly\x12%\n" +
@@ -2377,7 +2420,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x05Route\x128\n" +
 	"\x05shard\x18\x01 \x01(\v2\".driftproof.internal.v1.DescriptorR\x05shard\x12$\n" +
 	"\x0eleader_node_id\x18\x02 \x01(\x04R\fleaderNodeId\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\xfa\b\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\xd5\t\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x120\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x1c.driftproof.internal.v1.CodeR\x04code\x12\x18\n" +
@@ -2409,7 +2452,10 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x04poll\x18\x90\x03 \x01(\v2\".driftproof.internal.v1.PollResultR\x04poll\x12=\n" +
 	"\bevidence\x18\x91\x03 \x01(\v2 .driftproof.internal.v1.EvidenceR\bevidence\x12(\n" +
 	"\x0funmatched_count\x18\x96\x01 \x01(\x04R\x0eunmatchedCount\x12/\n" +
-	"\x13accepts_bulk_writes\x18\x97\x01 \x01(\bR\x11acceptsBulkWrites\x12\x1e\n" +
+	"\x13accepts_bulk_writes\x18\x97\x01 \x01(\bR\x11acceptsBulkWrites\x127\n" +
+	"\x17accepts_rollback_fences\x18\xcc\x03 \x01(\bR\x15acceptsRollbackFences\x12 \n" +
+	"\vpassed_time\x18\xcd\x03 \x01(\x06R\n" +
+	"passedTime\x12\x1e\n" +
 	"\n" +
 	"expires_at\x18\xc2\x03 \x01(\x06R\texpiresAt\x12 \n" +
 	"\vis_repeated\x18\xf4\x03 \x01(\bR\n" +
@@ -2441,7 +2487,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x125\n" +
 	"\x06routes\x18\x02 \x03(\v2\x1d.driftproof.internal.v1.RouteR\x06routes\x122\n" +
 	"\x05nodes\x18\x03 \x03(\v2\x1c.driftproof.internal.v1.NodeR\x05nodes\x12(\n" +
-	"\x10removed_node_ids\x18\x04 \x03(\x04R\x0eremovedNodeIds*\xba\a\n" +
+	"\x10removed_node_ids\x18\x04 \x03(\x04R\x0eremovedNodeIds*\xd9\a\n" +
 	"\tOperation\x12\x19\n" +
 	"\x15OPERATION_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rOPERATION_PUT\x10\x01\x12\x14\n" +
@@ -2463,7 +2509,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x0fOPERATION_MERGE\x10\x10\x12\x1a\n" +
 	"\x16OPERATION_ATOMIC_BATCH\x10\x18\x12\x12\n" +
 	"\x0eOPERATION_POLL\x10\x19\x12\x18\n" +
-	"\x14OPERATION_BULK_WRITE\x10\x1c\x12\x16\n" +
+	"\x14OPERATION_BULK_WRITE\x10\x1c\x12\x1d\n" +
+	"\x19OPERATION_FENCE_ROLLBACKS\x10\x1d\x12\x16\n" +
 	"\x12OPERATION_TRANSACT\x10(\x12\x15\n" +
 	"\x11OPERATION_PREPARE\x10)\x12\x13\n" +
 	"\x0fOPERATION_ADMIT\x10*\x12\x14\n" +

@@ -54,6 +54,8 @@ func (m *Request) CloneVT() *Request {
 	r.Reverse = m.Reverse
 	r.IgnoresGroupLimit = m.IgnoresGroupLimit
 	r.SkipsChangedKeys = m.SkipsChangedKeys
+	r.KeepsLaterWrites = m.KeepsLaterWrites
+	r.DescribesLeader = m.DescribesLeader
 	r.KeysOnly = m.KeysOnly
 	r.UsageOnly = m.UsageOnly
 	r.WithChecksums = m.WithChecksums
@@ -390,6 +392,8 @@ func (m *Response) CloneVT() *Response {
 	r.Evidence = m.Evidence.CloneVT()
 	r.UnmatchedCount = m.UnmatchedCount
 	r.AcceptsBulkWrites = m.AcceptsBulkWrites
+	r.AcceptsRollbackFences = m.AcceptsRollbackFences
+	r.PassedTime = m.PassedTime
 	r.ExpiresAt = m.ExpiresAt
 	r.IsRepeated = m.IsRepeated
 	r.Slow = m.Slow.CloneVT()
@@ -630,6 +634,30 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1f
 		i--
 		dAtA[i] = 0xa1
+	}
+	if m.KeepsLaterWrites {
+		i--
+		if m.KeepsLaterWrites {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1c
+		i--
+		dAtA[i] = 0xf0
+	}
+	if m.DescribesLeader {
+		i--
+		if m.DescribesLeader {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1c
+		i--
+		dAtA[i] = 0xe8
 	}
 	if m.SkipsChangedKeys {
 		i--
@@ -1757,6 +1785,26 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.PassedTime != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.PassedTime))
+		i--
+		dAtA[i] = 0x1c
+		i--
+		dAtA[i] = 0xe9
+	}
+	if m.AcceptsRollbackFences {
+		i--
+		if m.AcceptsRollbackFences {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1c
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.ExpiresAt != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ExpiresAt))
@@ -2480,6 +2528,12 @@ func (m *Request) SizeVT() (n int) {
 	if m.SkipsChangedKeys {
 		n += 3
 	}
+	if m.DescribesLeader {
+		n += 3
+	}
+	if m.KeepsLaterWrites {
+		n += 3
+	}
 	if m.ReadTimestamp != 0 {
 		n += 10
 	}
@@ -2829,6 +2883,12 @@ func (m *Response) SizeVT() (n int) {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.ExpiresAt != 0 {
+		n += 10
+	}
+	if m.AcceptsRollbackFences {
+		n += 3
+	}
+	if m.PassedTime != 0 {
 		n += 10
 	}
 	if m.IsRepeated {
@@ -4052,6 +4112,46 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SkipsChangedKeys = bool(v != 0)
+		case 461:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DescribesLeader", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DescribesLeader = bool(v != 0)
+		case 462:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsLaterWrites", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsLaterWrites = bool(v != 0)
 		case 500:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReadTimestamp", wireType)
@@ -6169,6 +6269,36 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ExpiresAt = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 460:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsRollbackFences", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsRollbackFences = bool(v != 0)
+		case 461:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PassedTime", wireType)
+			}
+			m.PassedTime = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PassedTime = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 500:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsRepeated", wireType)
@@ -8129,6 +8259,46 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.SkipsChangedKeys = bool(v != 0)
+		case 461:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DescribesLeader", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DescribesLeader = bool(v != 0)
+		case 462:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsLaterWrites", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsLaterWrites = bool(v != 0)
 		case 500:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReadTimestamp", wireType)
@@ -10219,6 +10389,36 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.ExpiresAt = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 460:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsRollbackFences", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsRollbackFences = bool(v != 0)
+		case 461:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PassedTime", wireType)
+			}
+			m.PassedTime = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PassedTime = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 500:
 			if wireType != 0 {

@@ -371,9 +371,11 @@ type ShardState struct {
 	// The key groups that have half of their limit or more (A3), from cluster version 4 on.
 	LargeGroups []*GroupSize `protobuf:"bytes,45,rep,name=large_groups,json=largeGroups,proto3" json:"large_groups,omitempty"`
 	// Set once the span may have a version with an expiry. Only then does a leader search for them.
-	HasExpiries   bool `protobuf:"varint,46,opt,name=has_expiries,json=hasExpiries,proto3" json:"has_expiries,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasExpiries bool `protobuf:"varint,46,opt,name=has_expiries,json=hasExpiries,proto3" json:"has_expiries,omitempty"`
+	// At most one for each tenant, and only those above the watermark. From cluster version 5 on.
+	RollbackFences []*RollbackFence `protobuf:"bytes,460,rep,name=rollback_fences,json=rollbackFences,proto3" json:"rollback_fences,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ShardState) Reset() {
@@ -497,6 +499,66 @@ func (x *ShardState) GetHasExpiries() bool {
 	return false
 }
 
+func (x *ShardState) GetRollbackFences() []*RollbackFence {
+	if x != nil {
+		return x.RollbackFences
+	}
+	return nil
+}
+
+// RollbackFence refuses the writes of the rollbacks of one tenant that started below timestamp (I1).
+type RollbackFence struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TenantId      uint64                 `protobuf:"varint,1,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	Timestamp     uint64                 `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RollbackFence) Reset() {
+	*x = RollbackFence{}
+	mi := &file_internal_wire_shard_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RollbackFence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RollbackFence) ProtoMessage() {}
+
+func (x *RollbackFence) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_shard_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RollbackFence.ProtoReflect.Descriptor instead.
+func (*RollbackFence) Descriptor() ([]byte, []int) {
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RollbackFence) GetTenantId() uint64 {
+	if x != nil {
+		return x.TenantId
+	}
+	return 0
+}
+
+func (x *RollbackFence) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
 // GroupSize is the size of a key group, as its limit counts it.
 type GroupSize struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -509,7 +571,7 @@ type GroupSize struct {
 
 func (x *GroupSize) Reset() {
 	*x = GroupSize{}
-	mi := &file_internal_wire_shard_proto_msgTypes[3]
+	mi := &file_internal_wire_shard_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -521,7 +583,7 @@ func (x *GroupSize) String() string {
 func (*GroupSize) ProtoMessage() {}
 
 func (x *GroupSize) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_shard_proto_msgTypes[3]
+	mi := &file_internal_wire_shard_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -534,7 +596,7 @@ func (x *GroupSize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSize.ProtoReflect.Descriptor instead.
 func (*GroupSize) Descriptor() ([]byte, []int) {
-	return file_internal_wire_shard_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GroupSize) GetStart() []byte {
@@ -562,7 +624,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_internal_wire_shard_proto_msgTypes[4]
+	mi := &file_internal_wire_shard_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -574,7 +636,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_shard_proto_msgTypes[4]
+	mi := &file_internal_wire_shard_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -587,7 +649,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_internal_wire_shard_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Hold) GetTenantId() uint64 {
@@ -616,7 +678,7 @@ type HoldChange struct {
 
 func (x *HoldChange) Reset() {
 	*x = HoldChange{}
-	mi := &file_internal_wire_shard_proto_msgTypes[5]
+	mi := &file_internal_wire_shard_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -628,7 +690,7 @@ func (x *HoldChange) String() string {
 func (*HoldChange) ProtoMessage() {}
 
 func (x *HoldChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_shard_proto_msgTypes[5]
+	mi := &file_internal_wire_shard_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -641,7 +703,7 @@ func (x *HoldChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldChange.ProtoReflect.Descriptor instead.
 func (*HoldChange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_shard_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *HoldChange) GetSafePointVersion() uint64 {
@@ -678,7 +740,7 @@ type Lineages struct {
 
 func (x *Lineages) Reset() {
 	*x = Lineages{}
-	mi := &file_internal_wire_shard_proto_msgTypes[6]
+	mi := &file_internal_wire_shard_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -690,7 +752,7 @@ func (x *Lineages) String() string {
 func (*Lineages) ProtoMessage() {}
 
 func (x *Lineages) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_shard_proto_msgTypes[6]
+	mi := &file_internal_wire_shard_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -703,7 +765,7 @@ func (x *Lineages) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineages.ProtoReflect.Descriptor instead.
 func (*Lineages) Descriptor() ([]byte, []int) {
-	return file_internal_wire_shard_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Lineages) GetOpenId() uint64 {
@@ -732,7 +794,7 @@ type EndedLineage struct {
 
 func (x *EndedLineage) Reset() {
 	*x = EndedLineage{}
-	mi := &file_internal_wire_shard_proto_msgTypes[7]
+	mi := &file_internal_wire_shard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -744,7 +806,7 @@ func (x *EndedLineage) String() string {
 func (*EndedLineage) ProtoMessage() {}
 
 func (x *EndedLineage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_shard_proto_msgTypes[7]
+	mi := &file_internal_wire_shard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -757,7 +819,7 @@ func (x *EndedLineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedLineage.ProtoReflect.Descriptor instead.
 func (*EndedLineage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_shard_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *EndedLineage) GetId() uint64 {
@@ -792,7 +854,7 @@ type EntryID struct {
 
 func (x *EntryID) Reset() {
 	*x = EntryID{}
-	mi := &file_internal_wire_shard_proto_msgTypes[8]
+	mi := &file_internal_wire_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -804,7 +866,7 @@ func (x *EntryID) String() string {
 func (*EntryID) ProtoMessage() {}
 
 func (x *EntryID) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_shard_proto_msgTypes[8]
+	mi := &file_internal_wire_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -817,7 +879,7 @@ func (x *EntryID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryID.ProtoReflect.Descriptor instead.
 func (*EntryID) Descriptor() ([]byte, []int) {
-	return file_internal_wire_shard_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *EntryID) GetIndex() uint64 {
@@ -846,7 +908,7 @@ type Merge struct {
 
 func (x *Merge) Reset() {
 	*x = Merge{}
-	mi := &file_internal_wire_shard_proto_msgTypes[9]
+	mi := &file_internal_wire_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -858,7 +920,7 @@ func (x *Merge) String() string {
 func (*Merge) ProtoMessage() {}
 
 func (x *Merge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_shard_proto_msgTypes[9]
+	mi := &file_internal_wire_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -871,7 +933,7 @@ func (x *Merge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Merge.ProtoReflect.Descriptor instead.
 func (*Merge) Descriptor() ([]byte, []int) {
-	return file_internal_wire_shard_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Merge) GetPhase() MergePhase {
@@ -908,7 +970,7 @@ type SplitMerge struct {
 
 func (x *SplitMerge) Reset() {
 	*x = SplitMerge{}
-	mi := &file_internal_wire_shard_proto_msgTypes[10]
+	mi := &file_internal_wire_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -920,7 +982,7 @@ func (x *SplitMerge) String() string {
 func (*SplitMerge) ProtoMessage() {}
 
 func (x *SplitMerge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_shard_proto_msgTypes[10]
+	mi := &file_internal_wire_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -933,7 +995,7 @@ func (x *SplitMerge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitMerge.ProtoReflect.Descriptor instead.
 func (*SplitMerge) Descriptor() ([]byte, []int) {
-	return file_internal_wire_shard_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SplitMerge) GetShard() *Descriptor {
@@ -1001,7 +1063,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_internal_wire_shard_proto_msgTypes[11]
+	mi := &file_internal_wire_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1013,7 +1075,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_shard_proto_msgTypes[11]
+	mi := &file_internal_wire_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1026,7 +1088,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_internal_wire_shard_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Fence) GetTenantId() uint64 {
@@ -1079,7 +1141,7 @@ type Mutation struct {
 
 func (x *Mutation) Reset() {
 	*x = Mutation{}
-	mi := &file_internal_wire_shard_proto_msgTypes[12]
+	mi := &file_internal_wire_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1091,7 +1153,7 @@ func (x *Mutation) String() string {
 func (*Mutation) ProtoMessage() {}
 
 func (x *Mutation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_shard_proto_msgTypes[12]
+	mi := &file_internal_wire_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1104,7 +1166,7 @@ func (x *Mutation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mutation.ProtoReflect.Descriptor instead.
 func (*Mutation) Descriptor() ([]byte, []int) {
-	return file_internal_wire_shard_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Mutation) GetKind() MutationKind {
@@ -1188,7 +1250,7 @@ type KeyRange struct {
 
 func (x *KeyRange) Reset() {
 	*x = KeyRange{}
-	mi := &file_internal_wire_shard_proto_msgTypes[13]
+	mi := &file_internal_wire_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1200,7 +1262,7 @@ func (x *KeyRange) String() string {
 func (*KeyRange) ProtoMessage() {}
 
 func (x *KeyRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_shard_proto_msgTypes[13]
+	mi := &file_internal_wire_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1213,7 +1275,7 @@ func (x *KeyRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRange.ProtoReflect.Descriptor instead.
 func (*KeyRange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_shard_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *KeyRange) GetStart() []byte {
@@ -1250,7 +1312,7 @@ type TransactionRecord struct {
 
 func (x *TransactionRecord) Reset() {
 	*x = TransactionRecord{}
-	mi := &file_internal_wire_shard_proto_msgTypes[14]
+	mi := &file_internal_wire_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1262,7 +1324,7 @@ func (x *TransactionRecord) String() string {
 func (*TransactionRecord) ProtoMessage() {}
 
 func (x *TransactionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_shard_proto_msgTypes[14]
+	mi := &file_internal_wire_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1275,7 +1337,7 @@ func (x *TransactionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionRecord.ProtoReflect.Descriptor instead.
 func (*TransactionRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_shard_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TransactionRecord) GetTimestamp() uint64 {
@@ -1349,7 +1411,7 @@ type LockedWrite struct {
 
 func (x *LockedWrite) Reset() {
 	*x = LockedWrite{}
-	mi := &file_internal_wire_shard_proto_msgTypes[15]
+	mi := &file_internal_wire_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1361,7 +1423,7 @@ func (x *LockedWrite) String() string {
 func (*LockedWrite) ProtoMessage() {}
 
 func (x *LockedWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_shard_proto_msgTypes[15]
+	mi := &file_internal_wire_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1374,7 +1436,7 @@ func (x *LockedWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockedWrite.ProtoReflect.Descriptor instead.
 func (*LockedWrite) Descriptor() ([]byte, []int) {
-	return file_internal_wire_shard_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LockedWrite) GetKey() []byte {
@@ -1427,7 +1489,7 @@ type Resolution struct {
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_internal_wire_shard_proto_msgTypes[16]
+	mi := &file_internal_wire_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1439,7 +1501,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_shard_proto_msgTypes[16]
+	mi := &file_internal_wire_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1452,7 +1514,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_internal_wire_shard_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Resolution) GetRecordTimestamp() uint64 {
@@ -1512,15 +1574,17 @@ type Command struct {
 	// Updates ShardState.large_groups.
 	GroupSizes []*GroupSize `protobuf:"bytes,45,rep,name=group_sizes,json=groupSizes,proto3" json:"group_sizes,omitempty"`
 	// These two are applied in this order, before the mutations.
-	Records       []*TransactionRecord `protobuf:"bytes,50,rep,name=records,proto3" json:"records,omitempty"`
-	Resolutions   []*Resolution        `protobuf:"bytes,51,rep,name=resolutions,proto3" json:"resolutions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Records     []*TransactionRecord `protobuf:"bytes,50,rep,name=records,proto3" json:"records,omitempty"`
+	Resolutions []*Resolution        `protobuf:"bytes,51,rep,name=resolutions,proto3" json:"resolutions,omitempty"`
+	// Raises ShardState.rollback_fences.
+	RollbackFences []*RollbackFence `protobuf:"bytes,460,rep,name=rollback_fences,json=rollbackFences,proto3" json:"rollback_fences,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_wire_shard_proto_msgTypes[17]
+	mi := &file_internal_wire_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1532,7 +1596,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_shard_proto_msgTypes[17]
+	mi := &file_internal_wire_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1545,7 +1609,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_wire_shard_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Command) GetSequence() uint64 {
@@ -1660,6 +1724,13 @@ func (x *Command) GetResolutions() []*Resolution {
 	return nil
 }
 
+func (x *Command) GetRollbackFences() []*RollbackFence {
+	if x != nil {
+		return x.RollbackFences
+	}
+	return nil
+}
+
 var File_internal_wire_shard_proto protoreflect.FileDescriptor
 
 const file_internal_wire_shard_proto_rawDesc = "" +
@@ -1680,7 +1751,7 @@ const file_internal_wire_shard_proto_rawDesc = "" +
 	"\tstart_key\x18\x03 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x04 \x01(\fR\x06endKey\x12;\n" +
 	"\breplicas\x18\x05 \x03(\v2\x1f.driftproof.internal.v1.ReplicaR\breplicas\x12&\n" +
-	"\x0fnext_replica_id\x18\x06 \x01(\x04R\rnextReplicaId\"\xf9\x04\n" +
+	"\x0fnext_replica_id\x18\x06 \x01(\x04R\rnextReplicaId\"\xca\x05\n" +
 	"\n" +
 	"ShardState\x128\n" +
 	"\x05shard\x18\x01 \x01(\v2\".driftproof.internal.v1.DescriptorR\x05shard\x12#\n" +
@@ -1697,7 +1768,11 @@ const file_internal_wire_shard_proto_rawDesc = "" +
 	"memberRuns\x12,\n" +
 	"\x12safe_point_version\x18\x14 \x01(\x04R\x10safePointVersion\x12D\n" +
 	"\flarge_groups\x18- \x03(\v2!.driftproof.internal.v1.GroupSizeR\vlargeGroups\x12!\n" +
-	"\fhas_expiries\x18. \x01(\bR\vhasExpiriesJ\x04\b\x05\x10\x06J\x04\b\v\x10\f\"@\n" +
+	"\fhas_expiries\x18. \x01(\bR\vhasExpiries\x12O\n" +
+	"\x0frollback_fences\x18\xcc\x03 \x03(\v2%.driftproof.internal.v1.RollbackFenceR\x0erollbackFencesJ\x04\b\x05\x10\x06J\x04\b\v\x10\f\"J\n" +
+	"\rRollbackFence\x12\x1b\n" +
+	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x1c\n" +
+	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\"@\n" +
 	"\tGroupSize\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x1d\n" +
 	"\n" +
@@ -1780,7 +1855,7 @@ const file_internal_wire_shard_proto_rawDesc = "" +
 	"\x10commit_timestamp\x18\x02 \x01(\x06R\x0fcommitTimestamp\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x03 \x01(\fR\trequestId\x12!\n" +
-	"\fcontent_hash\x18\x04 \x01(\x06R\vcontentHash\"\xe1\x06\n" +
+	"\fcontent_hash\x18\x04 \x01(\x06R\vcontentHash\"\xb2\a\n" +
 	"\aCommand\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12>\n" +
 	"\tmutations\x18\x02 \x03(\v2 .driftproof.internal.v1.MutationR\tmutations\x122\n" +
@@ -1805,7 +1880,8 @@ const file_internal_wire_shard_proto_rawDesc = "" +
 	"\vgroup_sizes\x18- \x03(\v2!.driftproof.internal.v1.GroupSizeR\n" +
 	"groupSizes\x12C\n" +
 	"\arecords\x182 \x03(\v2).driftproof.internal.v1.TransactionRecordR\arecords\x12D\n" +
-	"\vresolutions\x183 \x03(\v2\".driftproof.internal.v1.ResolutionR\vresolutionsJ\x04\b\x05\x10\x06*b\n" +
+	"\vresolutions\x183 \x03(\v2\".driftproof.internal.v1.ResolutionR\vresolutions\x12O\n" +
+	"\x0frollback_fences\x18\xcc\x03 \x03(\v2%.driftproof.internal.v1.RollbackFenceR\x0erollbackFencesJ\x04\b\x05\x10\x06*b\n" +
 	"\x04Role\x12\x0e\n" +
 	"\n" +
 	"ROLE_VOTER\x10\x00\x12\x10\n" +
@@ -1837,7 +1913,7 @@ func file_internal_wire_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_wire_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_wire_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_wire_shard_proto_goTypes = []any{
 	(Role)(0),                 // 0: driftproof.internal.v1.Role
 	(MergePhase)(0),           // 1: driftproof.internal.v1.MergePhase
@@ -1845,60 +1921,63 @@ var file_internal_wire_shard_proto_goTypes = []any{
 	(*Replica)(nil),           // 3: driftproof.internal.v1.Replica
 	(*Descriptor)(nil),        // 4: driftproof.internal.v1.Descriptor
 	(*ShardState)(nil),        // 5: driftproof.internal.v1.ShardState
-	(*GroupSize)(nil),         // 6: driftproof.internal.v1.GroupSize
-	(*Hold)(nil),              // 7: driftproof.internal.v1.Hold
-	(*HoldChange)(nil),        // 8: driftproof.internal.v1.HoldChange
-	(*Lineages)(nil),          // 9: driftproof.internal.v1.Lineages
-	(*EndedLineage)(nil),      // 10: driftproof.internal.v1.EndedLineage
-	(*EntryID)(nil),           // 11: driftproof.internal.v1.EntryID
-	(*Merge)(nil),             // 12: driftproof.internal.v1.Merge
-	(*SplitMerge)(nil),        // 13: driftproof.internal.v1.SplitMerge
-	(*Fence)(nil),             // 14: driftproof.internal.v1.Fence
-	(*Mutation)(nil),          // 15: driftproof.internal.v1.Mutation
-	(*KeyRange)(nil),          // 16: driftproof.internal.v1.KeyRange
-	(*TransactionRecord)(nil), // 17: driftproof.internal.v1.TransactionRecord
-	(*LockedWrite)(nil),       // 18: driftproof.internal.v1.LockedWrite
-	(*Resolution)(nil),        // 19: driftproof.internal.v1.Resolution
-	(*Command)(nil),           // 20: driftproof.internal.v1.Command
-	(*ObservedSync)(nil),      // 21: driftproof.internal.v1.ObservedSync
+	(*RollbackFence)(nil),     // 6: driftproof.internal.v1.RollbackFence
+	(*GroupSize)(nil),         // 7: driftproof.internal.v1.GroupSize
+	(*Hold)(nil),              // 8: driftproof.internal.v1.Hold
+	(*HoldChange)(nil),        // 9: driftproof.internal.v1.HoldChange
+	(*Lineages)(nil),          // 10: driftproof.internal.v1.Lineages
+	(*EndedLineage)(nil),      // 11: driftproof.internal.v1.EndedLineage
+	(*EntryID)(nil),           // 12: driftproof.internal.v1.EntryID
+	(*Merge)(nil),             // 13: driftproof.internal.v1.Merge
+	(*SplitMerge)(nil),        // 14: driftproof.internal.v1.SplitMerge
+	(*Fence)(nil),             // 15: driftproof.internal.v1.Fence
+	(*Mutation)(nil),          // 16: driftproof.internal.v1.Mutation
+	(*KeyRange)(nil),          // 17: driftproof.internal.v1.KeyRange
+	(*TransactionRecord)(nil), // 18: driftproof.internal.v1.TransactionRecord
+	(*LockedWrite)(nil),       // 19: driftproof.internal.v1.LockedWrite
+	(*Resolution)(nil),        // 20: driftproof.internal.v1.Resolution
+	(*Command)(nil),           // 21: driftproof.internal.v1.Command
+	(*ObservedSync)(nil),      // 22: driftproof.internal.v1.ObservedSync
 }
 var file_internal_wire_shard_proto_depIdxs = []int32{
 	0,  // 0: driftproof.internal.v1.Replica.role:type_name -> driftproof.internal.v1.Role
 	3,  // 1: driftproof.internal.v1.Descriptor.replicas:type_name -> driftproof.internal.v1.Replica
 	4,  // 2: driftproof.internal.v1.ShardState.shard:type_name -> driftproof.internal.v1.Descriptor
-	12, // 3: driftproof.internal.v1.ShardState.merge:type_name -> driftproof.internal.v1.Merge
-	11, // 4: driftproof.internal.v1.ShardState.splits:type_name -> driftproof.internal.v1.EntryID
-	21, // 5: driftproof.internal.v1.ShardState.member_runs:type_name -> driftproof.internal.v1.ObservedSync
-	6,  // 6: driftproof.internal.v1.ShardState.large_groups:type_name -> driftproof.internal.v1.GroupSize
-	7,  // 7: driftproof.internal.v1.HoldChange.added:type_name -> driftproof.internal.v1.Hold
-	7,  // 8: driftproof.internal.v1.HoldChange.released:type_name -> driftproof.internal.v1.Hold
-	10, // 9: driftproof.internal.v1.Lineages.ended:type_name -> driftproof.internal.v1.EndedLineage
-	1,  // 10: driftproof.internal.v1.Merge.phase:type_name -> driftproof.internal.v1.MergePhase
-	4,  // 11: driftproof.internal.v1.Merge.partner:type_name -> driftproof.internal.v1.Descriptor
-	4,  // 12: driftproof.internal.v1.SplitMerge.shard:type_name -> driftproof.internal.v1.Descriptor
-	12, // 13: driftproof.internal.v1.SplitMerge.merge:type_name -> driftproof.internal.v1.Merge
-	4,  // 14: driftproof.internal.v1.SplitMerge.created:type_name -> driftproof.internal.v1.Descriptor
-	5,  // 15: driftproof.internal.v1.SplitMerge.absorbed:type_name -> driftproof.internal.v1.ShardState
-	14, // 16: driftproof.internal.v1.SplitMerge.absorbed_fences:type_name -> driftproof.internal.v1.Fence
-	7,  // 17: driftproof.internal.v1.SplitMerge.absorbed_holds:type_name -> driftproof.internal.v1.Hold
-	9,  // 18: driftproof.internal.v1.SplitMerge.absorbed_lineages:type_name -> driftproof.internal.v1.Lineages
-	2,  // 19: driftproof.internal.v1.Mutation.kind:type_name -> driftproof.internal.v1.MutationKind
-	18, // 20: driftproof.internal.v1.TransactionRecord.writes:type_name -> driftproof.internal.v1.LockedWrite
-	16, // 21: driftproof.internal.v1.TransactionRecord.ranges:type_name -> driftproof.internal.v1.KeyRange
-	15, // 22: driftproof.internal.v1.Command.mutations:type_name -> driftproof.internal.v1.Mutation
-	14, // 23: driftproof.internal.v1.Command.fence:type_name -> driftproof.internal.v1.Fence
-	8,  // 24: driftproof.internal.v1.Command.hold_change:type_name -> driftproof.internal.v1.HoldChange
-	4,  // 25: driftproof.internal.v1.Command.new_descriptor:type_name -> driftproof.internal.v1.Descriptor
-	13, // 26: driftproof.internal.v1.Command.split_merge:type_name -> driftproof.internal.v1.SplitMerge
-	21, // 27: driftproof.internal.v1.Command.member_runs:type_name -> driftproof.internal.v1.ObservedSync
-	6,  // 28: driftproof.internal.v1.Command.group_sizes:type_name -> driftproof.internal.v1.GroupSize
-	17, // 29: driftproof.internal.v1.Command.records:type_name -> driftproof.internal.v1.TransactionRecord
-	19, // 30: driftproof.internal.v1.Command.resolutions:type_name -> driftproof.internal.v1.Resolution
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	13, // 3: driftproof.internal.v1.ShardState.merge:type_name -> driftproof.internal.v1.Merge
+	12, // 4: driftproof.internal.v1.ShardState.splits:type_name -> driftproof.internal.v1.EntryID
+	22, // 5: driftproof.internal.v1.ShardState.member_runs:type_name -> driftproof.internal.v1.ObservedSync
+	7,  // 6: driftproof.internal.v1.ShardState.large_groups:type_name -> driftproof.internal.v1.GroupSize
+	6,  // 7: driftproof.internal.v1.ShardState.rollback_fences:type_name -> driftproof.internal.v1.RollbackFence
+	8,  // 8: driftproof.internal.v1.HoldChange.added:type_name -> driftproof.internal.v1.Hold
+	8,  // 9: driftproof.internal.v1.HoldChange.released:type_name -> driftproof.internal.v1.Hold
+	11, // 10: driftproof.internal.v1.Lineages.ended:type_name -> driftproof.internal.v1.EndedLineage
+	1,  // 11: driftproof.internal.v1.Merge.phase:type_name -> driftproof.internal.v1.MergePhase
+	4,  // 12: driftproof.internal.v1.Merge.partner:type_name -> driftproof.internal.v1.Descriptor
+	4,  // 13: driftproof.internal.v1.SplitMerge.shard:type_name -> driftproof.internal.v1.Descriptor
+	13, // 14: driftproof.internal.v1.SplitMerge.merge:type_name -> driftproof.internal.v1.Merge
+	4,  // 15: driftproof.internal.v1.SplitMerge.created:type_name -> driftproof.internal.v1.Descriptor
+	5,  // 16: driftproof.internal.v1.SplitMerge.absorbed:type_name -> driftproof.internal.v1.ShardState
+	15, // 17: driftproof.internal.v1.SplitMerge.absorbed_fences:type_name -> driftproof.internal.v1.Fence
+	8,  // 18: driftproof.internal.v1.SplitMerge.absorbed_holds:type_name -> driftproof.internal.v1.Hold
+	10, // 19: driftproof.internal.v1.SplitMerge.absorbed_lineages:type_name -> driftproof.internal.v1.Lineages
+	2,  // 20: driftproof.internal.v1.Mutation.kind:type_name -> driftproof.internal.v1.MutationKind
+	19, // 21: driftproof.internal.v1.TransactionRecord.writes:type_name -> driftproof.internal.v1.LockedWrite
+	17, // 22: driftproof.internal.v1.TransactionRecord.ranges:type_name -> driftproof.internal.v1.KeyRange
+	16, // 23: driftproof.internal.v1.Command.mutations:type_name -> driftproof.internal.v1.Mutation
+	15, // 24: driftproof.internal.v1.Command.fence:type_name -> driftproof.internal.v1.Fence
+	9,  // 25: driftproof.internal.v1.Command.hold_change:type_name -> driftproof.internal.v1.HoldChange
+	4,  // 26: driftproof.internal.v1.Command.new_descriptor:type_name -> driftproof.internal.v1.Descriptor
+	14, // 27: driftproof.internal.v1.Command.split_merge:type_name -> driftproof.internal.v1.SplitMerge
+	22, // 28: driftproof.internal.v1.Command.member_runs:type_name -> driftproof.internal.v1.ObservedSync
+	7,  // 29: driftproof.internal.v1.Command.group_sizes:type_name -> driftproof.internal.v1.GroupSize
+	18, // 30: driftproof.internal.v1.Command.records:type_name -> driftproof.internal.v1.TransactionRecord
+	20, // 31: driftproof.internal.v1.Command.resolutions:type_name -> driftproof.internal.v1.Resolution
+	6,  // 32: driftproof.internal.v1.Command.rollback_fences:type_name -> driftproof.internal.v1.RollbackFence
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_shard_proto_init() }
@@ -1913,7 +1992,7 @@ func file_internal_wire_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_shard_proto_rawDesc), len(file_internal_wire_shard_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -45,6 +45,18 @@ var backupSafeguards = []safeguard{
 		edits: []edit{replace("request.SkipsChangedKeys", "false")},
 	},
 	{
+		name: "I1-fence", guard: inSimulation("TestRollbackFenceOutlastsSplitsMergesAndRestarts"), expected: `the write of an ended rollback is accepted`,
+		edits: []edit{replace("request.SkipsChangedKeys", "false")},
+	},
+	{
+		name: "I1-split-carries-fences", guard: inSimulation("TestRollbackFenceOutlastsSplitsMergesAndRestarts"), expected: `the write of an ended rollback is accepted`,
+		edits: []edit{replace("d.state.RollbackFences", "nil")},
+	},
+	{
+		name: "I1-merge-carries-fences", guard: inSimulation("TestRollbackFenceOutlastsSplitsMergesAndRestarts"), expected: `the write of an ended rollback is accepted`,
+		edits: []edit{replace("right.RollbackFences", "nil")},
+	},
+	{
 		name: "I1-hold", guard: inSimulation("TestRollbackOutlastsTheRetentionAndItsController"), expected: `the rollback did not succeed`,
 		edits: []edit{replace("hold != nil", "false")},
 	},

@@ -92,6 +92,7 @@ func (r *Replica) applyEntry(entry *raftpb.Entry) error {
 	if command.Fence != nil || len(command.GroupSizes) > 0 {
 		r.applyGroupSizes(command.GroupSizes)
 	}
+	r.applyRollbackFences(command.RollbackFences)
 	if command.Generation == r.state.Shard.Generation {
 		r.applyWatermark(command.Watermark, command.HoldChange)
 		if command.SplitMerge != nil {

@@ -67,6 +67,8 @@ func (d *shardData) applySplit(created *wire.Descriptor) {
 	right.State.SafePointVersion, right.Holds = d.state.SafePointVersion, d.holds.SelectSpan(created.Span())
 	// safeguard: E3-split-carries-flag
 	right.State.HasExpiries = d.state.HasExpiries
+	// safeguard: I1-split-carries-fences
+	right.State.RollbackFences = d.state.RollbackFences
 	right.Lineages = d.makeSplitLineages()
 	batch.PutLineages(created.ID(), right.Lineages)
 	// safeguard: X6-split-divides-records
@@ -93,6 +95,8 @@ func (d *shardData) absorb(leftSpan keyspace.Span, right *wire.ShardState, right
 	d.state.SafePointVersion = max(d.state.SafePointVersion, right.SafePointVersion)
 	// safeguard: E3-merge-carries-flag
 	d.state.HasExpiries = d.state.HasExpiries || right.HasExpiries
+	// safeguard: I1-merge-carries-fences
+	d.applyRollbackFences(right.RollbackFences)
 	// safeguard: S2-merge-carries-watermark
 	d.state.Watermark = max(d.state.Watermark, right.Watermark)
 	d.view.watermark.Store(d.state.Watermark)

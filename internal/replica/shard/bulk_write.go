@@ -15,6 +15,12 @@ import (
 // evaluateBulkWrite takes the steps up to the first that lies in another shard or in a full key group.
 func (r *Replica) evaluateBulkWrite(call *Call, p *proposal, timestamp hlc.Timestamp) error {
 	l, request, tenant := r.leader, call.Request, call.tenant()
+	// safeguard: I1-fence
+	if request.SkipsChangedKeys && r.isRollbackFenced(request, p) {
+		p.addResult(call, wire.Refusef(wire.Code_CODE_CONDITION_FAILED,
+			"a rollback of tenant ID %d has begun or ended since this write's first attempt, at timestamp %d", tenant, request.FirstAttempt))
+		return nil
+	}
 	response := &wire.Response{Timestamp: uint64(timestamp)}
 	for index, step := range request.Steps[:cmp.Or(call.MaxStepCount, len(request.Steps))] {
 		if !r.view.Span.Contains(tenant, step.Key) {
@@ -24,7 +30,7 @@ func (r *Replica) evaluateBulkWrite(call *Call, p *proposal, timestamp hlc.Times
 		// safeguard: bulk-write-duplicates
 		_, isApplied, err := l.evaluator.findEarlierAttempt(call, step.Key)
 		// safeguard: I1-concurrent-writes
-		if err == nil && !isApplied && request.SkipsChangedKeys {
+		if err == nil && !isApplied && (request.SkipsChangedKeys || request.KeepsLaterWrites) {
 			isApplied, err = l.evaluator.hasClientWriteAbove(tenant, step.Key, hlc.Timestamp(request.FirstAttempt))
 		}
 		var refusal *wire.Response

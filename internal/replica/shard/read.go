@@ -228,10 +228,14 @@ func (r *Replica) startRead(read Read) {
 		read.route = r.makeRoute()
 		r.host.StartRead(read)
 	case operation == wire.Operation_OPERATION_READ_TIMESTAMP:
-		call.Finish(&wire.Response{
+		response := &wire.Response{
 			Timestamp: uint64(read.Timestamp), Watermark: r.state.Watermark, Route: r.makeRoute(),
 			AcceptsBulkWrites: r.config.VersionGate.IsActive(clusterversion.Extended),
-		})
+		}
+		if call.Request.DescribesLeader {
+			response.PassedTime, response.AcceptsRollbackFences = uint64(r.computePassedTime()), r.config.VersionGate.IsActive(clusterversion.Guarded)
+		}
+		call.Finish(response)
 	// The fence precedes the watermark, which does not apply to a successor of the same name (N3).
 	// safeguard: N3-fence-on-reads, N3-fence-before-watermark
 	case fence != nil && fence.Timestamp <= uint64(read.Timestamp) && !call.Request.Resolved && operation != wire.Operation_OPERATION_CHECKSUM:

@@ -124,6 +124,8 @@ func (r *Replica) evaluate(call *Call, p *proposal, spaceCode wire.Code) error {
 		return l.evaluator.evaluateCatalogTransaction(call, p, timestamp)
 	case wire.Operation_OPERATION_FENCE:
 		r.evaluateFence(call, p, timestamp)
+	case wire.Operation_OPERATION_FENCE_ROLLBACKS:
+		r.evaluateRollbackFence(call, p, timestamp)
 	case wire.Operation_OPERATION_PREPARE:
 		return r.evaluatePrepare(call, p, timestamp, spaceCode)
 	case wire.Operation_OPERATION_DECIDE:

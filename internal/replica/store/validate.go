@@ -86,6 +86,10 @@ func validateRequest(request *wire.Request) error {
 		if isCatalog {
 			return wire.InvalidArgumentf("the catalog cannot be fenced")
 		}
+	case wire.Operation_OPERATION_FENCE_ROLLBACKS:
+		if request.Since > request.After {
+			return wire.InvalidArgumentf("since is %d, expected at most after, %d", request.Since, request.After)
+		}
 	case wire.Operation_OPERATION_CHECKSUM:
 		if request.At == 0 {
 			return wire.InvalidArgumentf("a checksum needs at")

@@ -32,6 +32,7 @@ var operationAccess = map[wire.Operation]Access{
 	wire.Operation_OPERATION_SURVEY_STATUS: AccessMonitor,
 
 	wire.Operation_OPERATION_CHECKSUM:             AccessAdmin,
+	wire.Operation_OPERATION_FENCE_ROLLBACKS:      AccessAdmin,
 	wire.Operation_OPERATION_TOKEN:                AccessAdmin,
 	wire.Operation_OPERATION_SCAN_APPLIED_CATALOG: AccessAdmin,
 	wire.Operation_OPERATION_DECLARE_LOST:         AccessAdmin,

@@ -8,7 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftproof/driftproof/internal/base/hlc"
 	"github.com/driftproof/driftproof/internal/kvclient"
+	"github.com/driftproof/driftproof/internal/kvclient/router"
 	"github.com/driftproof/driftproof/internal/testing/history"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -102,4 +104,40 @@ func TestRangeDeletionFollowsALowRateLimit(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A write of a rollback is refused in both halves of a split, and after a merge with a shard that has no fence.
+func TestRollbackFenceOutlastsSplitsMergesAndRestarts(t *testing.T) {
+	runScenario(t, Config{Retention: time.Minute}, func(c *Cluster) {
+		client, tenant, _ := createTenantWithKey(c)
+		client.MustSplit(tenant.ID, "m")
+		startedAt := uint64(client.MustPut(tenant, "x").Timestamp)
+		sendFence := func(since uint64) {
+			require.NoError(c, client.Do(&wire.Request{
+				Operation: wire.Operation_OPERATION_FENCE_ROLLBACKS, TenantId: uint64(tenant.ID), Key: []byte("x"), Since: since, After: since,
+			}).Err())
+		}
+		// The condition fails, so an accepted write changes nothing that the history would lack.
+		sendWrite := func(key string, firstAttempt uint64) error {
+			return client.router.DoBulkWrite(router.WithFirstAttempt(context.Background(), hlc.Timestamp(firstAttempt)), &wire.Request{
+				Operation: wire.Operation_OPERATION_BULK_WRITE, TenantId: uint64(tenant.ID), Key: []byte(key), RequestId: client.router.NewRequestID(), SkipsChangedKeys: true,
+				Steps: []*wire.TransactionStep{{Operation: wire.Operation_OPERATION_DELETE, Key: []byte(key), Condition: wire.Condition_CONDITION_MATCH, ExpectedTimestamp: 1}},
+			}).Err()
+		}
+		requireFence := func(key string) {
+			require.ErrorContains(c, sendWrite(key, startedAt), "a rollback of tenant", "the write of an ended rollback is accepted")
+			require.NoError(c, sendWrite(key, startedAt+1))
+		}
+		sendFence(startedAt + 1)
+		sendFence(startedAt) // A delayed fence lowers nothing.
+		requireFence("x")
+		client.MustSplit(tenant.ID, "t")
+		requireFence("n")
+		requireFence("x")
+		client.MustMerge(tenant.ID, "key", "n")
+		requireFence("n")
+		restartAfterPowerLoss(c)
+		client.MustPut(tenant, "x")
+		requireFence("x")
+	})
 }
