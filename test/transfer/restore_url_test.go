@@ -148,7 +148,7 @@ func TestDamagedOrMissingObjectPublishesNothing(t *testing.T) {
 
 // listNeededObjects returns the paths of the data objects that a restore at timestamp at reads.
 func listNeededObjects(t *testing.T, directory string, at client.Timestamp) (paths []string) {
-	source := &archive.Archive{Store: objectstore.Directory(directory)}
+	source := &archive.Archive{Store: objectstore.Directory{Root: directory}}
 	plan, err := source.PlanRestore(t.Context(), task.System{}, at)
 	require.NoError(t, err)
 	for _, section := range slices.Concat(plan.Full, plan.Changes) {

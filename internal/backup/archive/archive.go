@@ -14,8 +14,11 @@
 package archive
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 
 	"github.com/driftproof/driftproof/internal/backup/objectstore"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
@@ -37,6 +40,23 @@ type Archive struct {
 	Store objectstore.Store
 	// Key is nil if the objects are not encrypted.
 	Key *Key
+	// Retry, unless it is nil, runs each read and listing of the store, and may repeat one that fails.
+	Retry func(ctx context.Context, read func(context.Context) error) error
+}
+
+// runRead passes an object that is absent or too short through Retry as a success, because that is the store's answer.
+func (a *Archive) runRead(ctx context.Context, read func(context.Context) error) error {
+	if a.Retry == nil {
+		return read(ctx)
+	}
+	var answer error
+	err := a.Retry(ctx, func(ctx context.Context) error {
+		if answer = read(ctx); errors.Is(answer, fs.ErrNotExist) || errors.Is(answer, objectstore.ErrTruncated) {
+			return nil
+		}
+		return answer
+	})
+	return cmp.Or(err, answer)
 }
 
 // Opener returns the archive at a URL.

@@ -63,7 +63,11 @@ func (a *Archive) WriteManifest(ctx context.Context, manifest *wire.Manifest) (*
 // ReadManifest returns ErrDamaged if the manifest does not exist.
 func (a *Archive) ReadManifest(ctx context.Context, number uint64) (*Manifest, error) {
 	name := MakeManifestName(number)
-	data, err := objectstore.ReadAll(ctx, a.Store, name, maxManifestBytes)
+	var data []byte
+	err := a.runRead(ctx, func(ctx context.Context) (err error) {
+		data, err = objectstore.ReadAll(ctx, a.Store, name, maxManifestBytes)
+		return err
+	})
 	if err != nil {
 		return nil, classifyReadError(name, err)
 	}
@@ -116,7 +120,7 @@ func isWellFormed(manifest *wire.Manifest) bool {
 
 // ReadLatest returns the manifest with the highest number, or ErrNoBackup.
 func (a *Archive) ReadLatest(ctx context.Context) (*Manifest, error) {
-	number, err := a.findNumberAfter(ctx, "")
+	number, err := a.findLatestNumber(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -125,36 +129,72 @@ func (a *Archive) ReadLatest(ctx context.Context) (*Manifest, error) {
 
 // readLatestIntact is ReadLatest that skips damaged manifests. damage is the error of the newest one that it has skipped.
 func (a *Archive) readLatestIntact(ctx context.Context) (intact *Manifest, damage, err error) {
-	for startAfter := ""; ; {
-		number, err := a.findNumberAfter(ctx, startAfter)
-		if errors.Is(err, ErrNoBackup) {
-			err = cmp.Or(damage, err)
-		}
-		if err != nil {
-			return nil, nil, err
-		}
+	number, err := a.findLatestNumber(ctx)
+	for ; err == nil; number, err = a.findNumberBelow(ctx, number) {
 		if intact, err = a.ReadManifest(ctx, number); !errors.Is(err, ErrDamaged) {
 			return intact, damage, err
 		}
-		startAfter, damage = MakeManifestName(number), cmp.Or(damage, err)
+		damage = cmp.Or(damage, err)
 	}
+	if errors.Is(err, ErrNoBackup) {
+		err = cmp.Or(damage, err)
+	}
+	return nil, nil, err
 }
 
-// findNumberAfter returns the highest number of the manifests whose names follow startAfter, or ErrNoBackup.
-func (a *Archive) findNumberAfter(ctx context.Context, startAfter string) (uint64, error) {
-	for {
-		names, err := a.Store.List(ctx, manifestDirectory, startAfter, latestListLimit)
-		if err != nil {
-			return 0, err
+// findLatestNumber returns a number whose successor did not exist during the call, or ErrNoBackup.
+// A listing may be stale or unordered, so it only gives the start of an exponential search.
+func (a *Archive) findLatestNumber(ctx context.Context) (uint64, error) {
+	present, err := a.findNumberBelow(ctx, maxNumber+1)
+	for absent, step := uint64(maxNumber+1), uint64(1); err == nil && absent-present > 1; step = min(2*step, maxNumber) {
+		number := present + min(step, (absent-present)/2)
+		var exists bool
+		if exists, err = a.hasManifest(ctx, number); exists {
+			present = number
+		} else {
+			absent = number
 		}
-		if len(names) == 0 {
-			return 0, ErrNoBackup
+	}
+	return present, err
+}
+
+// hasManifest takes a denied read for absence, as S3 reports it to credentials that may list only one prefix.
+func (a *Archive) hasManifest(ctx context.Context, number uint64) (bool, error) {
+	var isDenied bool
+	err := a.runRead(ctx, func(ctx context.Context) error {
+		_, err := objectstore.ReadRange(ctx, a.Store, MakeManifestName(number), 0, 1)
+		if isDenied = errors.Is(err, objectstore.ErrAccessDenied); isDenied || errors.Is(err, objectstore.ErrTruncated) {
+			return nil
+		}
+		return err
+	})
+	if isDenied || errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// findNumberBelow returns the highest number below end in the first page of the listing that has one, or ErrNoBackup.
+func (a *Archive) findNumberBelow(ctx context.Context, end uint64) (highest uint64, _ error) {
+	startAfter := ""
+	if end <= maxNumber {
+		startAfter = MakeManifestName(end)
+	}
+	for highest == 0 {
+		var names []string
+		err := a.runRead(ctx, func(ctx context.Context) (err error) {
+			names, err = a.Store.List(ctx, manifestDirectory, startAfter, latestListLimit)
+			return err
+		})
+		if err != nil || len(names) == 0 {
+			return 0, cmp.Or(err, ErrNoBackup)
 		}
 		for _, startAfter = range names {
 			inverted, err := strconv.ParseUint(strings.TrimPrefix(startAfter, manifestDirectory+"/"), 10, 64)
 			if err == nil && inverted < maxNumber && startAfter == MakeManifestName(maxNumber-inverted) {
-				return maxNumber - inverted, nil
+				highest = max(highest, maxNumber-inverted)
 			}
 		}
 	}
+	return highest, nil
 }

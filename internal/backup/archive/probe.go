@@ -38,6 +38,12 @@ func (open Opener) CheckAccess(ctx context.Context, url string, random, until ui
 	return a.Probe(ctx, random, func(string) error { return nil })
 }
 
+// CheckListing makes one attempt to list the manifests, which shows a wrong endpoint, bucket or credential.
+func (a *Archive) CheckListing(ctx context.Context) error {
+	_, err := a.Store.List(ctx, manifestDirectory, "", 1)
+	return err
+}
+
 // Probe creates an object, and verifies that the store refuses to replace it. It passes the name to inspect, and then deletes the object.
 func (a *Archive) Probe(ctx context.Context, random uint64, inspect func(name string) error) error {
 	name := fmt.Sprintf("probe-%016x", random)

@@ -118,7 +118,11 @@ func (a *Archive) ReadSection(ctx context.Context, section *wire.Section) ([]*wi
 	if section.StoredBytes == 0 || max(section.StoredBytes, section.RawBytes) > maxSectionBytes || section.Offset > math.MaxInt64-maxSectionBytes {
 		return nil, describeDamage(name, "is listed with a section of %d stored and %d raw bytes at offset %d", section.StoredBytes, section.RawBytes, section.Offset)
 	}
-	block, err := objectstore.ReadRange(ctx, a.Store, name, int64(section.Offset), int64(section.StoredBytes))
+	var block []byte
+	err := a.runRead(ctx, func(ctx context.Context) (err error) {
+		block, err = objectstore.ReadRange(ctx, a.Store, name, int64(section.Offset), int64(section.StoredBytes))
+		return err
+	})
 	if err != nil {
 		return nil, classifyReadError(name, err)
 	}
@@ -135,6 +139,23 @@ func (a *Archive) ReadSection(ctx context.Context, section *wire.Section) ([]*wi
 		return nil, describeDamage(name, "has other keys at offset %d than its manifest lists", section.Offset)
 	}
 	return items, nil
+}
+
+// ReadConfirmedSection is ReadSection for a process that has not read the manifests. It reports damage only if its store and key
+// give it the backup, because an empty mount point, an outdated copy or another key would look the same.
+func (a *Archive) ReadConfirmedSection(ctx context.Context, section *wire.Section) ([]*wire.Item, error) {
+	items, err := a.ReadSection(ctx, section)
+	if !errors.Is(err, ErrDamaged) {
+		return items, err
+	}
+	latest, _, err := a.readLatestIntact(ctx)
+	if err == nil && section.ObjectName >= makeDataPrefix(latest.Number+1) {
+		err = fmt.Errorf("the store ends with manifest %d", latest.Number)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("cannot read %s, nor the manifests: %s", section.ObjectName, err.Error()) // The cause is not final for another process.
+	}
+	return a.ReadSection(ctx, section)
 }
 
 // Overlaps reports whether section may have a key of span.

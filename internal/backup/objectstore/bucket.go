@@ -73,12 +73,16 @@ func (b *bucket) describeError(ctx context.Context, operation, name string, err 
 	switch response := minio.ToErrorResponse(err); {
 	case ctx.Err() != nil:
 		err = ctx.Err()
+	case response.Code == minio.NoSuchKey && response.XMLName.Local == "": // The client gives this code to any 404, also a gateway's.
+		err = errors.New("the server answered 404 without an S3 error, as a gateway does that has no route to it")
 	case response.Code == minio.NoSuchKey:
 		err = fs.ErrNotExist
 	case response.StatusCode == http.StatusPreconditionFailed:
 		err = fs.ErrExist
 	case response.StatusCode == http.StatusRequestedRangeNotSatisfiable:
 		err = ErrTruncated
+	case response.Code == minio.AccessDenied:
+		err = fmt.Errorf("%w: %.300q", ErrAccessDenied, b.redactor.Replace(response.Code+": "+response.Message))
 	case response.StatusCode != 0:
 		err = fmt.Errorf("the server answered %d: %.300q", response.StatusCode, b.redactor.Replace(response.Code+": "+response.Message))
 	default:
@@ -108,8 +112,15 @@ func (b *bucket) Open(ctx context.Context, name string, offset, length int64) (i
 	} else if offset > 0 {
 		options.Set("Range", fmt.Sprintf("bytes=%d-", offset))
 	}
-	reader, _, _, err := b.client.GetObject(ctx, b.name, b.prefix+name, options)
-	return reader, b.describeError(ctx, "read", name, err)
+	reader, _, header, err := b.client.GetObject(ctx, b.name, b.prefix+name, options)
+	if err == nil && offset > 0 && header.Get("Content-Range") == "" {
+		_ = reader.Close() // Nothing was read.
+		err = errors.New("the server ignores the Range header")
+	}
+	if err != nil {
+		return nil, b.describeError(ctx, "read", name, err)
+	}
+	return reader, nil
 }
 
 func (b *bucket) List(ctx context.Context, directory, startAfter string, limit int) (names []string, err error) {
@@ -121,8 +132,9 @@ func (b *bucket) List(ctx context.Context, directory, startAfter string, limit i
 		if object.Err != nil {
 			return nil, b.describeError(ctx, "list", directory, object.Err)
 		}
-		if !strings.HasSuffix(object.Key, "/") {
-			names = append(names, strings.TrimPrefix(object.Key, b.prefix))
+		// Some servers include StartAfter itself, or ignore it.
+		if name := strings.TrimPrefix(object.Key, b.prefix); name > startAfter && !strings.HasSuffix(name, "/") {
+			names = append(names, name)
 		}
 		if len(names) == limit {
 			break
@@ -135,5 +147,5 @@ func (b *bucket) Delete(ctx context.Context, name string) error {
 	if err := checkName(name); err != nil {
 		return err
 	}
-	return b.describeError(ctx, "delete", name, b.client.RemoveObject(ctx, b.name, b.prefix+name, minio.RemoveObjectOptions{}))
+	return ignoreAbsence(b.describeError(ctx, "delete", name, b.client.RemoveObject(ctx, b.name, b.prefix+name, minio.RemoveObjectOptions{})))
 }

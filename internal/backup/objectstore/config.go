@@ -162,8 +162,9 @@ func (c *Config) Open(rawURL string) (Store, error) {
 		}
 		return openBucket(c, location.Bucket, location.Path)
 	}
-	if relative, err := filepath.Rel(c.Directory, location.Path); c.Directory == "" || err != nil || !filepath.IsLocal(relative) {
+	relative, err := filepath.Rel(c.Directory, location.Path)
+	if c.Directory == "" || err != nil || !filepath.IsLocal(relative) {
 		return nil, fmt.Errorf("the object store file has no directory that contains %s", location.Path)
 	}
-	return mount{Directory(location.Path)}, nil
+	return mount{Directory{Root: c.Directory, Prefix: relative}}, nil
 }

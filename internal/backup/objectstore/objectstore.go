@@ -20,6 +20,7 @@ type Store interface {
 	// Open reads at most length bytes from offset. length is positive or ToEnd. The error matches fs.ErrNotExist if there is no such object.
 	Open(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error)
 	// List returns the first limit names in ascending order that are directly in directory, and above the name startAfter. All include directory.
+	// Some servers keep no order, or omit new names, so nothing but progress may depend on either.
 	List(ctx context.Context, directory, startAfter string, limit int) ([]string, error)
 	// Delete also succeeds if there is no such object.
 	Delete(ctx context.Context, name string) error
@@ -27,6 +28,9 @@ type Store interface {
 
 // ErrTruncated means that an object ends before a requested range.
 var ErrTruncated = errors.New("the object is truncated")
+
+// ErrAccessDenied means that a bucket's policy refuses a request. For a read, the object may also be absent.
+var ErrAccessDenied = errors.New("the server answered 403")
 
 // ReadRange returns exactly length bytes from offset. length is positive.
 func ReadRange(ctx context.Context, store Store, name string, offset, length int64) ([]byte, error) {
@@ -71,4 +75,11 @@ func checkName(name string) error {
 		return fmt.Errorf("object name %.256q is not a relative path without dot segments", name)
 	}
 	return nil
+}
+
+func ignoreAbsence(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
 }

@@ -2,7 +2,9 @@ package objectstore_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -22,15 +24,37 @@ const accessKey, secretKey = "AKIAEXAMPLEID", "wJalrEXAMPLESECRET"
 func TestStoresKeepTheContract(t *testing.T) {
 	t.Run("memory", func(t *testing.T) { storetest.CheckContract(t, &storetest.Memory{}) })
 	t.Run("directory", func(t *testing.T) {
-		storetest.CheckContract(t, objectstore.Directory(filepath.Join(t.TempDir(), "new")))
+		storetest.CheckContract(t, objectstore.Directory{Root: filepath.Join(t.TempDir(), "new")})
 	})
 }
 
 func TestDirectoryRefusesNamesOutsideIt(t *testing.T) {
-	store := objectstore.Directory(filepath.Join(t.TempDir(), "inner"))
+	store := objectstore.Directory{Root: filepath.Join(t.TempDir(), "inner")}
 	require.ErrorContains(t, store.Create(t.Context(), "../outside", nil), "dot segments")
 	_, err := store.Open(t.Context(), "../outside", 0, objectstore.ToEnd)
 	require.ErrorContains(t, err, "dot segments")
+}
+
+func TestSymbolicLinkLeadsNoFileURLOutOfItsDirectory(t *testing.T) {
+	directory, outside := t.TempDir(), t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(outside, "secret"), []byte("secret"), 0o600))
+	require.NoError(t, os.Symlink(outside, filepath.Join(directory, "link")))
+	require.NoError(t, os.Mkdir(filepath.Join(directory, "fleet"), 0o700))
+	require.NoError(t, os.Symlink(outside, filepath.Join(directory, "fleet", "data")))
+	for prefix, parent := range map[string]string{"link": "", "fleet": "data/"} {
+		store, err := (&objectstore.Config{Directory: directory}).Open("file://" + directory + "/" + prefix)
+		require.NoError(t, err)
+		_, readErr := objectstore.ReadAll(t.Context(), store, parent+"secret", 100)
+		_, listErr := store.List(t.Context(), "data", "", 1)
+		for _, err := range []error{readErr, listErr, store.Create(t.Context(), parent+"new", nil), store.Delete(t.Context(), parent+"secret")} {
+			require.Error(t, err, prefix)
+			require.NotErrorIs(t, err, fs.ErrExist)
+			require.NotErrorIs(t, err, fs.ErrNotExist)
+		}
+	}
+	entries, err := os.ReadDir(outside)
+	require.NoError(t, err)
+	require.Len(t, entries, 1)
 }
 
 func readConfig(t testing.TB, content string) (*objectstore.Config, error) {
@@ -102,14 +126,41 @@ func TestFileURLDoesNotOutlastItsContext(t *testing.T) {
 	require.ErrorIs(t, err, context.DeadlineExceeded)
 }
 
-func TestBucketErrorsRepeatNoCredentials(t *testing.T) {
-	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-		response.WriteHeader(http.StatusForbidden)
-		fmt.Fprintf(response, "<Error><Code>SignatureDoesNotMatch</Code><Message>%s\n%s</Message></Error>", secretKey, request.Header.Get("Authorization"))
-	}))
-	defer server.Close()
+func openMockBucket(t *testing.T, handler http.HandlerFunc) objectstore.Store {
+	server := httptest.NewServer(handler)
+	t.Cleanup(server.Close)
 	store, err := (&objectstore.Config{Endpoint: server.URL, AccessKeyID: accessKey, SecretAccessKey: secretKey}).Open("s3://bucket/prefix")
 	require.NoError(t, err)
+	return store
+}
+
+func TestOnlyAnS3ErrorMeansThatAnObjectIsAbsent(t *testing.T) {
+	for body, isAbsent := range map[string]bool{"<Error><Code>NoSuchKey</Code></Error>": true, "404 page not found": false, "<html></html>": false, "": false} {
+		store := openMockBucket(t, func(response http.ResponseWriter, _ *http.Request) { http.Error(response, body, http.StatusNotFound) })
+		_, err := store.Open(t.Context(), "a", 0, 1)
+		require.Error(t, err)
+		require.Equal(t, isAbsent, errors.Is(err, fs.ErrNotExist), "%q gives %v", body, err)
+		require.Equal(t, isAbsent, store.Delete(t.Context(), "a") == nil, body)
+	}
+}
+
+func TestBucketReturnsNothingThatWasNotRequested(t *testing.T) {
+	store := openMockBucket(t, func(response http.ResponseWriter, _ *http.Request) {
+		response.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
+		fmt.Fprint(response, "<ListBucketResult><Contents><Key>prefix/data/a</Key></Contents><Contents><Key>prefix/data/b</Key></Contents></ListBucketResult>")
+	})
+	names, err := store.List(t.Context(), "data", "data/a", 10)
+	require.NoError(t, err)
+	require.Equal(t, []string{"data/b"}, names)
+	_, err = objectstore.ReadRange(t.Context(), store, "data/a", 5, 1)
+	require.ErrorContains(t, err, "ignores the Range header")
+}
+
+func TestBucketErrorsRepeatNoCredentials(t *testing.T) {
+	store := openMockBucket(t, func(response http.ResponseWriter, request *http.Request) {
+		response.WriteHeader(http.StatusForbidden)
+		fmt.Fprintf(response, "<Error><Code>SignatureDoesNotMatch</Code><Message>%s\n%s</Message></Error>", secretKey, request.Header.Get("Authorization"))
+	})
 	_, openErr := store.Open(t.Context(), "a", 0, 1)
 	_, listErr := store.List(t.Context(), "a", "", 1)
 	for _, err := range []error{store.Create(t.Context(), "a", []byte("x")), store.Delete(t.Context(), "a"), openErr, listErr} {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/backup/archive"
 	"github.com/driftproof/driftproof/internal/base/hlc"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/base/task"
@@ -19,8 +20,8 @@ const (
 	// reservationTTL runs only while a controller does, and that renews it.
 	reservationTTL = 10 * time.Minute
 	saveInterval   = 500 * time.Millisecond
-	// planTimeout bounds the reading of the manifests and of the source's catalog.
-	planTimeout = 10 * time.Minute
+	// The timeout of a read in the planning doubles up to maxReadTimeout, because a manifest can be much larger than a section.
+	maxReadTimeout = 2 * time.Minute
 )
 
 var errCanceled = errors.New("the restore was canceled")
@@ -80,39 +81,52 @@ func (n Node) RunJob(ctx context.Context, job *wire.RestoreJob, store JobStore, 
 }
 
 func (n Node) restoreFromURL(ctx context.Context, run *Run) error {
-	options, progress := run.config.Options, run.GetProgress()
+	options := run.config.Options
+	opened, err := n.openArchive(ctx, run)
 	var source *Source
-	open := func(int) (err error) {
-		source, err = n.openSource(ctx, options.Url, hlc.Timestamp(cmp.Or(progress.At, options.At)))
-		return err
-	}
-	var err error
-	if progress.At == 0 { // The URL has never been read, so a failure is more likely its fault than an outage.
-		err = open(0)
-	} else {
-		err = run.retry(ctx, open)
+	if err == nil {
+		source, err = n.readSource(ctx, opened, hlc.Timestamp(cmp.Or(run.GetProgress().At, options.At)))
 	}
 	if err != nil {
-		return run.describeRefusal(fmt.Errorf("%s: %w", options.Url, err))
+		return run.describeRefusal(fmt.Errorf("%s: %w", options.Url, classifyArchiveError(err)))
 	}
 	return run.Restore(ctx, source)
 }
 
-func (n Node) openSource(ctx context.Context, url string, at hlc.Timestamp) (*Source, error) {
-	opened, err := n.OpenArchive(url)
+// openArchive returns an archive whose reads each have a timeout, and outlast an outage.
+func (n Node) openArchive(ctx context.Context, run *Run) (*archive.Archive, error) {
+	opened, err := n.OpenArchive(run.config.Options.Url)
 	if err != nil {
 		return nil, wire.Errorf(wire.Code_CODE_CONDITION_FAILED, "%v", err)
 	}
-	ctx, cancel := n.Runtime.WithTimeout(ctx, planTimeout)
-	defer cancel()
+	if run.GetProgress().At == 0 { // The URL has never been read, so a failure is more likely its fault than an outage.
+		ctx, cancel := n.Runtime.WithTimeout(ctx, sectionTimeout)
+		defer cancel()
+		if err := opened.CheckListing(ctx); err != nil {
+			return nil, err
+		}
+	}
+	opened.Retry = func(ctx context.Context, read func(context.Context) error) error {
+		timeout := task.NewBackoff(sectionTimeout, maxReadTimeout)
+		return run.retry(ctx, func(int) error {
+			ctx, cancel := n.Runtime.WithTimeout(ctx, timeout.Get())
+			defer cancel()
+			timeout.Double()
+			return read(ctx)
+		})
+	}
+	return opened, nil
+}
+
+func (n Node) readSource(ctx context.Context, opened *archive.Archive, at hlc.Timestamp) (*Source, error) {
 	plan, err := opened.PlanRestore(ctx, n.Runtime, at)
 	if err != nil {
-		return nil, classifyArchiveError(err)
+		return nil, err
 	}
 	catalog, err := opened.ReadCatalog(ctx, n.Runtime, plan)
 	if err != nil {
-		return nil, classifyArchiveError(err)
+		return nil, err
 	}
 	source := &Source{Plan: *plan, Catalog: *catalog}
-	return source, classifyArchiveError(source.validate())
+	return source, source.validate()
 }

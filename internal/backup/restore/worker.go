@@ -156,6 +156,6 @@ func (w *Worker) executeTask(ctx context.Context, encoded []byte) (*wire.Restore
 func (w *Worker) readSection(ctx context.Context, source *archive.Archive, section *wire.Section) ([]*wire.Item, error) {
 	ctx, cancel := w.Runtime.WithTimeout(ctx, sectionTimeout)
 	defer cancel()
-	items, err := source.ReadSection(ctx, section)
+	items, err := source.ReadConfirmedSection(ctx, section)
 	return items, classifyArchiveError(err)
 }

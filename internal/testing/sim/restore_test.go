@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftproof/driftproof/internal/backup/archive"
+	"github.com/driftproof/driftproof/internal/backup/objectstore/storetest"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/kvclient"
 	"github.com/driftproof/driftproof/internal/testing/history"
@@ -144,5 +146,43 @@ func TestCanceledRestoreOfATenantLeavesNoData(t *testing.T) {
 		c.WaitUntil("the reserved ID is fenced", func() bool {
 			return client.Do(&wire.Request{Operation: wire.Operation_OPERATION_GET, TenantId: uint64(reservedID), Key: []byte("00000")}).Code == wire.Code_CODE_TENANT_NOT_FOUND
 		})
+	})
+}
+
+func TestRestoreRepeatsEachReadOfItsPlan(t *testing.T) {
+	runScenario(t, Config{}, func(c *Cluster) {
+		client, expected, attemptCounts := c.NewClient(), storeBackup(c, 3), map[string]int{}
+		c.ObjectStore.Intercept = func(call StoreCall) error {
+			switch attemptCounts[call.Name]++; {
+			case call.Name == archive.MakeManifestName(1) && attemptCounts[call.Name] == 1:
+				return call.Sleep(time.Hour)
+			case call.Operation == storetest.Open && attemptCounts[call.Name] <= 2:
+				return errStoreFault
+			}
+			return call.Execute()
+		}
+		require.NoError(c, client.WaitForRestore(client.StartRestore(kvclient.RestoreOptions{}), nil).Err)
+		client.requireRestoredContent(expected)
+	})
+}
+
+// requireRestoredContent checks and deletes the tenant of storeBackup.
+func (c *Client) requireRestoredContent(expected []history.Item) {
+	tenant := kvclient.TenantInfo{ID: 1, Name: "acme"}
+	require.Equal(c.cluster, expected, c.listContent(tenant))
+	c.deleteUnrecordedTenant(tenant)
+}
+
+func TestOtherNodesRestoreForThoseWithoutTheStore(t *testing.T) {
+	runScenario(t, Config{}, func(c *Cluster) {
+		client, expected := c.NewClient(), storeBackup(c, 4*4096+100)
+		client.MustLead(keyspace.CatalogTenant, "", c.Nodes[2])
+		c.ObjectStore.Open = func(node *Node, opened *archive.Archive) {
+			if node != c.Nodes[2] {
+				opened.Store = &storetest.Memory{}
+			}
+		}
+		require.NoError(c, client.WaitForRestore(client.StartRestore(kvclient.RestoreOptions{}), nil).Err)
+		client.requireRestoredContent(expected)
 	})
 }
