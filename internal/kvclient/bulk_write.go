@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/driftproof/driftproof/internal/base/hlc"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -31,7 +32,7 @@ type bulkWrite struct {
 }
 
 // WriteBulk applies valid writes to distinct keys of the pinned tenant, independently and with few requests. They have one
-// IdempotencyKey, which needs router.WithFirstAttempt, one IgnoresGroupLimit and one SkipsChangedKey. None has IfAbsent.
+// IdempotencyKey, which needs router.WithFirstAttempt, and the same flags apart from IsDelete. None has IfAbsent.
 func (t *Tenant) WriteBulk(ctx context.Context, writes []Write) BulkResult {
 	w, indexes := &bulkWrite{tenant: t, writes: writes}, listIndexes(len(writes))
 	if len(writes) == 0 {
@@ -66,7 +67,7 @@ func (db *DB) isExtendedActive(ctx context.Context, tenant keyspace.TenantID, ke
 func (w *bulkWrite) divideWrites(ctx context.Context, indexes []int) (parts [][]int) {
 	slices.SortFunc(indexes, func(a, b int) int { return bytes.Compare(w.writes[a].Key, w.writes[b].Key) })
 	tenant, lastKey := w.tenant.pinnedID, w.writes[indexes[len(indexes)-1]].Key
-	for _, span := range w.tenant.session.db.router.SplitByShard(ctx, keyspace.UserSpan(tenant, w.writes[indexes[0]].Key, append(slices.Clip(lastKey), 0))) {
+	for _, span := range w.tenant.session.db.router.SplitByShard(ctx, makeInclusiveSpan(tenant, w.writes[indexes[0]].Key, lastKey)) {
 		for len(indexes) > 0 && span.Contains(tenant, w.writes[indexes[0]].Key) {
 			count, byteCount := 0, 0
 			for _, index := range indexes[:min(len(indexes), wire.MaxBulkWriteLength)] {
@@ -84,11 +85,23 @@ func (w *bulkWrite) divideWrites(ctx context.Context, indexes []int) (parts [][]
 
 func (w *bulkWrite) sendPart(ctx context.Context, indexes []int) {
 	t := w.tenant
+	var leaders leaderSummary
+	// The first attempt is then above every acknowledged write, so the shard keeps only those that are concurrent or later.
+	if first, last := &w.writes[indexes[0]], &w.writes[indexes[len(indexes)-1]]; first.IsImported {
+		var err error
+		if leaders, err = t.session.describeLeaders(ctx, makeInclusiveSpan(t.pinnedID, first.Key, last.Key)); err != nil {
+			w.recordFailure(indexes, err)
+			return
+		}
+	}
 	storage, steps := make([]wire.TransactionStep, len(indexes)), make([]*wire.TransactionStep, len(indexes))
 	for position, index := range indexes {
 		write, step := &w.writes[index], &storage[position]
 		step.Operation, step.Key, step.Value, step.Expiry = write.encodeOperation(), write.Key, write.Value, write.Expiry.encode()
 		step.Condition, step.ExpectedTimestamp = write.encodeCondition()
+		if expiresAt := hlc.Timestamp(step.Expiry.GetTimestamp()); expiresAt != 0 && expiresAt <= leaders.passedTime {
+			step.Operation, step.Value, step.Expiry = wire.Operation_OPERATION_DELETE, nil, nil
+		}
 		steps[position] = step
 	}
 	for len(indexes) > 0 {
@@ -96,7 +109,7 @@ func (w *bulkWrite) sendPart(ctx context.Context, indexes []int) {
 		response := t.session.db.router.DoBulkWrite(ctx, &wire.Request{
 			Operation: wire.Operation_OPERATION_BULK_WRITE, TenantId: uint64(t.pinnedID), Key: first.Key, Steps: steps,
 			After: uint64(max(t.session.Timestamp(), t.findKnown().CreatedAt)), RequestId: first.deriveRequestID(), IgnoresGroupLimit: first.IgnoresGroupLimit,
-			SkipsChangedKeys: first.SkipsChangedKey,
+			SkipsChangedKeys: first.SkipsChangedKey, KeepsLaterWrites: first.KeepsLaterWrite || first.IsImported,
 		})
 		if _, err := t.finishWrite(response); err != nil {
 			w.recordFailure(indexes, err)

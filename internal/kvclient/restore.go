@@ -2,6 +2,7 @@ package kvclient
 
 import (
 	"context"
+	"slices"
 
 	"github.com/driftproof/driftproof/internal/base/hlc"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
@@ -129,4 +130,47 @@ func (s *Session) ObserveTenant(ctx context.Context, tenant keyspace.TenantID) e
 	fresh, err := s.db.router.ReadFreshTimestamp(ctx, keyspace.TenantSpan(tenant), s.Timestamp())
 	s.Observe(fresh)
 	return err
+}
+
+// leaderSummary combines the answers of the leaders of a span.
+type leaderSummary struct {
+	// Every expiry at or below passedTime is due (E2).
+	passedTime            hlc.Timestamp
+	acceptsRollbackFences bool
+}
+
+// describeLeaders also raises the session above every write to span that has been acknowledged (T9).
+func (s *Session) describeLeaders(ctx context.Context, span keyspace.Span) (summary leaderSummary, err error) {
+	request := &wire.Request{
+		Operation: wire.Operation_OPERATION_READ_TIMESTAMP, After: uint64(s.Timestamp()), RequireQuorum: true, IgnoresWatermark: true, DescribesLeader: true,
+	}
+	err = s.db.router.VisitShards(ctx, span, request, func(response *wire.Response) {
+		s.Observe(hlc.Timestamp(response.Timestamp))
+		summary.passedTime = max(summary.passedTime, hlc.Timestamp(response.PassedTime))
+		summary.acceptsRollbackFences = summary.acceptsRollbackFences || response.AcceptsRollbackFences
+	})
+	return summary, err
+}
+
+// makeInclusiveSpan returns the keys of tenant from first to last.
+func makeInclusiveSpan(tenant keyspace.TenantID, first, last []byte) keyspace.Span {
+	return keyspace.UserSpan(tenant, first, append(slices.Clip(last), 0))
+}
+
+// ReadPassedTime returns a timestamp at or below which every expiry is due, by the wall clocks of the shard of key (E2). It may be 0.
+func (s *Session) ReadPassedTime(ctx context.Context, tenant keyspace.TenantID, key []byte) (hlc.Timestamp, error) {
+	summary, err := s.describeLeaders(ctx, makeInclusiveSpan(tenant, key, key))
+	return summary.passedTime, err
+}
+
+// FenceRollbacks ends the writes of the rollbacks of tenant that started below before, and raises the session above them (I1).
+// Below cluster version 5 it only raises the session.
+func (s *Session) FenceRollbacks(ctx context.Context, tenant keyspace.TenantID, before hlc.Timestamp) error {
+	s.Observe(before)
+	span := keyspace.TenantSpan(tenant)
+	if summary, err := s.describeLeaders(ctx, span); err != nil || !summary.acceptsRollbackFences {
+		return err
+	}
+	request := &wire.Request{Operation: wire.Operation_OPERATION_FENCE_ROLLBACKS, Since: uint64(before), After: uint64(before)}
+	return s.db.router.VisitShards(ctx, span, request, func(response *wire.Response) { s.Observe(hlc.Timestamp(response.Timestamp)) })
 }

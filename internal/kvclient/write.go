@@ -27,7 +27,11 @@ type Write struct {
 	IgnoresGroupLimit bool
 	// SkipsChangedKey is wire.Request.SkipsChangedKeys. Only WriteBulk takes it.
 	SkipsChangedKey bool
-	Expiry          Expiry
+	// KeepsLaterWrite is wire.Request.KeepsLaterWrites. Only WriteBulk takes it.
+	KeepsLaterWrite bool
+	// IsImported is KeepsLaterWrite for a write that must replace every acknowledged one. A put whose expiry is due becomes a delete.
+	IsImported bool
+	Expiry     Expiry
 }
 
 func (w *Write) validate() error {

@@ -23,6 +23,9 @@ func (o *RestoreOptions) Validate() error {
 	return ValidateTenantName(o.Tenant)
 }
 
+// IsRollback reports whether the restore writes to an existing tenant.
+func (o *RestoreOptions) IsRollback() bool { return o.InPlace && !o.VerifyOnly }
+
 // IsRunning reports whether the job has no result yet.
 func (j *RestoreJob) IsRunning() bool { return j.State == RestoreJobState_RESTORE_JOB_STATE_RUNNING }
 

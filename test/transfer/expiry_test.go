@@ -29,6 +29,11 @@ func (f *fixture) awaitExpiries(name string, expected map[string]client.Timestam
 	}, waitTimeout, pollInterval, "tenant %s", name)
 }
 
+// requireNoValueWritten checks that key has never had a value in the tenant with name.
+func (f *fixture) requireNoValueWritten(name, key string) {
+	require.NotContains(f.t, f.requireSuccess("", "history", "--tenant", name, key, "-o", "json"), `"value":"v"`, "tenant %s got an expired value", name)
+}
+
 func TestCopiesKeepAbsoluteExpiriesUnlessTheyClearThem(t *testing.T) {
 	t.Parallel()
 	f, directory, distant := startFixture(t, localcluster.Config{NodeCount: 1}), t.TempDir(), hlc.FromTime(time.Now().Add(time.Hour))
@@ -62,6 +67,10 @@ func TestCopiesKeepAbsoluteExpiriesUnlessTheyClearThem(t *testing.T) {
 		f.awaitExpiries(name, expected)
 		f.requireSuccess("", "restore", directory, "--tenant", "acme", "--as", "restored-"+name, flag)
 		f.awaitExpiries("restored-"+name, expected)
+		if name == "kept" {
+			f.requireNoValueWritten(name, "passed")
+			f.requireNoValueWritten("restored-"+name, "passed")
+		}
 		target := startFixture(t, localcluster.Config{NodeCount: 1})
 		target.requireSuccess("", "restore", directory, flag)
 		target.awaitExpiries("acme", expected)

@@ -112,8 +112,8 @@ func (b *bucket) Open(ctx context.Context, name string, offset, length int64) (i
 	} else if offset > 0 {
 		options.Set("Range", fmt.Sprintf("bytes=%d-", offset))
 	}
-	reader, _, header, err := b.client.GetObject(ctx, b.name, b.prefix+name, options)
-	if err == nil && offset > 0 && header.Get("Content-Range") == "" {
+	reader, info, _, err := b.client.GetObject(ctx, b.name, b.prefix+name, options)
+	if err == nil && offset > 0 && length != ToEnd && info.Size > length {
 		_ = reader.Close() // Nothing was read.
 		err = errors.New("the server ignores the Range header")
 	}

@@ -37,19 +37,20 @@ type JobStore interface {
 func (n Node) RunJob(ctx context.Context, job *wire.RestoreJob, store JobStore, listLiveNodes func() []keyspace.NodeID) *wire.RestoreJob {
 	job = job.CloneVT()
 	if job.Hold != nil { // The progress may predate the hold.
-		job.Progress.TenantId, job.Progress.StartedAt = job.Hold.TenantId, job.Hold.Timestamp
+		job.Progress.TenantId = job.Hold.TenantId
 	}
 	target := n.makeTarget()
 	saver := task.NewGroup(n.Runtime)
 	defer saver.Wait()
-	ctx, cancel := context.WithCancelCause(ctx)
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	running, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	var run *Run
 	save := func(ctx context.Context) error {
 		isCancelRequested, err := store.SaveRestoreProgress(ctx, job.Id, run.GetProgress)
 		if isCancelRequested {
 			cancel(errCanceled)
-			return errCanceled
 		}
 		return err
 	}
@@ -58,7 +59,7 @@ func (n Node) RunJob(ctx context.Context, job *wire.RestoreJob, store JobStore, 
 		Hold: func(ctx context.Context, tenant keyspace.TenantID) (hlc.Timestamp, error) {
 			return store.HoldRestoredTenant(ctx, target.Session.Timestamp(), job.Id, tenant)
 		},
-		Save: save, RetryTimeout: jobRetryTimeout, ReservationTTL: reservationTTL,
+		Save: func(ctx context.Context) error { return cmp.Or(save(ctx), context.Cause(running)) }, RetryTimeout: jobRetryTimeout, ReservationTTL: reservationTTL,
 	}, job.Progress)
 	saver.Go(func() {
 		for n.Runtime.Sleep(ctx, saveInterval) == nil {
@@ -68,20 +69,29 @@ func (n Node) RunJob(ctx context.Context, job *wire.RestoreJob, store JobStore, 
 	if job.IsCancelRequested {
 		cancel(errCanceled)
 	}
-	err := n.restoreFromURL(ctx, run)
-	result := &wire.RestoreJob{Id: job.Id, State: wire.RestoreJobState_RESTORE_JOB_STATE_SUCCEEDED, Progress: run.GetProgress()}
-	if err != nil {
-		result.State, result.ErrorCode, result.ErrorMessage = wire.RestoreJobState_RESTORE_JOB_STATE_FAILED, wire.CodeOf(err), formatError(err)
-		if errors.Is(context.Cause(ctx), errCanceled) {
-			result.State, result.ErrorCode = wire.RestoreJobState_RESTORE_JOB_STATE_CANCELED, wire.Code_CODE_CONDITION_FAILED
-			result.ErrorMessage = formatError(run.describeRefusal(errCanceled))
+	result := &wire.RestoreJob{Id: job.Id, State: wire.RestoreJobState_RESTORE_JOB_STATE_SUCCEEDED}
+	if err := n.restoreFromURL(running, run); err != nil {
+		result.State, result.ErrorCode = wire.RestoreJobState_RESTORE_JOB_STATE_FAILED, wire.CodeOf(err)
+		if errors.Is(context.Cause(running), errCanceled) {
+			result.State, result.ErrorCode, err = wire.RestoreJobState_RESTORE_JOB_STATE_CANCELED, wire.Code_CODE_CONDITION_FAILED, run.describeRefusal(errCanceled)
 		}
+		// A deposed controller cannot save, and must not fence the job that its successor continues.
+		if run.mayHaveRollbackWrites() && run.call(ctx, save) == nil {
+			err = run.AbandonRollback(ctx, err)
+		}
+		result.ErrorMessage = formatError(err)
 	}
+	result.Progress = run.GetProgress()
 	return result
 }
 
 func (n Node) restoreFromURL(ctx context.Context, run *Run) error {
 	options := run.config.Options
+	if options.IsRollback() {
+		if err := run.beginRollback(ctx); err != nil {
+			return run.describeRefusal(err)
+		}
+	}
 	opened, err := n.openArchive(ctx, run)
 	var source *Source
 	if err == nil {

@@ -40,6 +40,7 @@ func (l *Loader) Execute(ctx context.Context, work *wire.RestoreTask, _ int) (*w
 	startedAt := hlc.Timestamp(work.Write.StartedAt)
 	// safeguard: S7-first-attempt
 	ctx = router.WithFirstAttempt(ctx, startedAt)
+	expiries := &expiryFilter{target: l.Target, targetTenantID: work.Write.TargetTenantId}
 	output := &writer{loader: l, write: work.Write}
 	var current *currentState
 	if work.Write.InPlace {
@@ -49,9 +50,9 @@ func (l *Loader) Execute(ctx context.Context, work *wire.RestoreTask, _ int) (*w
 		if work.Write.ClearExpiry {
 			item.ExpiresAt = 0
 		}
-		switch {
-		case item.ExpiresAt != 0 && hlc.Timestamp(item.ExpiresAt) <= startedAt:
-			return nil // Clients could read the value until its deletion.
+		switch isExpired, err := expiries.isExpired(ctx, item); {
+		case err != nil || isExpired: // Clients could read the value until its deletion.
+			return err
 		case current != nil:
 			return current.writeDifference(ctx, item, output)
 		default:
@@ -66,6 +67,29 @@ func (l *Loader) Execute(ctx context.Context, work *wire.RestoreTask, _ int) (*w
 	}
 	err = cmp.Or(output.wait(), err)
 	return &wire.RestoreTotals{RecordCount: output.recordCount, ByteCount: output.byteCount, Timestamp: uint64(l.Target.Session.Timestamp())}, err
+}
+
+// expiryFilter judges the expiries of one task as a shard does (E2), because timestamps can be far ahead of the wall clocks.
+type expiryFilter struct {
+	target         loading.Target
+	targetTenantID uint64
+	// passedTime is read at the task's first expiry.
+	passedTime    hlc.Timestamp
+	hasPassedTime bool
+}
+
+func (f *expiryFilter) isExpired(ctx context.Context, item *wire.Item) (_ bool, err error) {
+	if item.ExpiresAt == 0 {
+		return false, nil
+	}
+	if !f.hasPassedTime {
+		err = f.target.Transfer(ctx, 0, func(ctx context.Context) (err error) {
+			f.passedTime, err = f.target.Session.ReadPassedTime(ctx, keyspace.TenantID(cmp.Or(f.targetTenantID, item.TenantId)), item.Key)
+			return err
+		})
+		f.hasPassedTime = err == nil
+	}
+	return hlc.Timestamp(item.ExpiresAt) <= f.passedTime, err
 }
 
 // ValidateItem checks a version of a backup against the limits of a write.

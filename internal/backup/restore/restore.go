@@ -109,7 +109,8 @@ func (r *Run) updateProgress(change func(*wire.RestoreProgress)) {
 	change(r.progress)
 }
 
-// Restore is called once. Its error says what has been written. After an error, the caller ends the reservation of a new tenant.
+// Restore is called once. Its error says what has been written. After an error, the caller ends the reservation of a new tenant,
+// and calls AbandonRollback.
 func (r *Run) Restore(ctx context.Context, source *Source) error {
 	r.source = source
 	r.updateProgress(func(progress *wire.RestoreProgress) { progress.At = uint64(source.Timestamp) })
@@ -171,6 +172,10 @@ func (r *Run) describeInterruption(cause error) error {
 // enterPhase does nothing if an earlier process has reached phase.
 func (r *Run) enterPhase(ctx context.Context, phase wire.RestorePhase) error {
 	r.updateProgress(func(progress *wire.RestoreProgress) { progress.Phase = max(progress.Phase, phase) })
+	return r.saveProgress(ctx)
+}
+
+func (r *Run) saveProgress(ctx context.Context) error {
 	if r.config.Save == nil {
 		return nil
 	}

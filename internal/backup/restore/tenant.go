@@ -85,30 +85,24 @@ func (r *Run) loadReserved(ctx context.Context) error {
 			}
 		}
 	})
-	if err := r.holdTenant(ctx); err != nil {
+	startedAt, err := r.holdTenant(ctx, keyspace.TenantID(id))
+	if err != nil {
 		return err
 	}
+	r.updateProgress(func(progress *wire.RestoreProgress) { progress.StartedAt = uint64(startedAt) })
 	if err := r.writeData(ctx); err != nil {
 		return err
 	}
 	return r.enterPhase(ctx, wire.RestorePhase_RESTORE_PHASE_PUBLISHING)
 }
 
-// holdTenant fixes the first_attempt of the writes, unless an earlier process has.
-func (r *Run) holdTenant(ctx context.Context) error {
-	id := keyspace.TenantID(r.GetProgress().TenantId)
-	return r.call(ctx, func(ctx context.Context) error {
-		if r.config.Options.InPlace {
-			if err := r.config.Session.ObserveTenant(ctx, id); err != nil {
-				return err
-			}
-		}
-		startedAt, err := r.config.Hold(ctx, id)
-		if err == nil {
-			r.updateProgress(func(progress *wire.RestoreProgress) { progress.StartedAt = uint64(startedAt) })
-		}
+// holdTenant returns the first_attempt of the writes, which an earlier process may have fixed.
+func (r *Run) holdTenant(ctx context.Context, id keyspace.TenantID) (startedAt hlc.Timestamp, err error) {
+	err = r.call(ctx, func(ctx context.Context) (err error) {
+		startedAt, err = r.config.Hold(ctx, id)
 		return err
 	})
+	return startedAt, err
 }
 
 func (r *Run) publishTenant(ctx context.Context, name string) error {
@@ -154,51 +148,6 @@ func (r *Run) publishTenant(ctx context.Context, name string) error {
 			"Set them with 'driftproof tenant set-limit %s'", err, limit.Rate, limit.WriteRate, limit.StoredBytes, name)
 	}
 	return retentionError
-}
-
-// rollBackTenant writes the difference between the tenant at the run's start and the backup, to the keys that no client has written since.
-func (r *Run) rollBackTenant(ctx context.Context) error {
-	tenant := r.tenants[0]
-	existingID, err := r.findTenantID(ctx, tenant.Name)
-	switch {
-	case err != nil:
-	case existingID == 0:
-		err = wire.Errorf(wire.Code_CODE_TENANT_NOT_FOUND, "the cluster has no tenant %q; restore it without --in-place", tenant.Name)
-		// safeguard: I1-same-tenant
-	case existingID != tenant.Id:
-		err = wire.Errorf(wire.Code_CODE_CONDITION_FAILED,
-			"tenant %q has ID %d in the cluster and ID %d in the backup, so it is another tenant; restore it with --as", tenant.Name, existingID, tenant.Id)
-	default:
-		err = r.requireExtendedVersion(ctx, "--in-place needs", "")
-	}
-	if err == nil {
-		err = r.call(ctx, r.checkSourceCluster)
-	}
-	if err == nil {
-		err = r.verifySource(ctx)
-	}
-	if err == nil {
-		r.updateProgress(func(progress *wire.RestoreProgress) { progress.TenantId = tenant.Id })
-		err = r.holdTenant(ctx)
-	}
-	if err != nil {
-		return r.describeRefusal(err)
-	}
-	if err := r.writeData(ctx); err != nil {
-		return r.describeInterruption(err)
-	}
-	return nil
-}
-
-// checkSourceCluster refuses a backup whose tenant IDs mean nothing here: every new cluster issues the same ones.
-func (r *Run) checkSourceCluster(ctx context.Context) error {
-	info, err := r.config.Session.GetCatalogInfo(ctx, kvclient.OptionalTimestamp{})
-	// safeguard: I1-same-cluster
-	if err != nil || r.source.ClusterID == info.ClusterId || (r.source.ClusterID != "" && r.source.ClusterID == info.Restore.GetSourceClusterId()) {
-		return err
-	}
-	return wire.Errorf(wire.Code_CODE_CONDITION_FAILED, "the backup is of another cluster, %.64q, so its tenant %q is not that of cluster %q; restore it with --as",
-		r.source.ClusterID, r.tenants[0].Name, info.ClusterId)
 }
 
 // pinTenant returns a handle for id, which may have no name.

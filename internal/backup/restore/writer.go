@@ -54,7 +54,8 @@ func (w *writer) add(ctx context.Context, item *wire.Item) error {
 	}
 	write := kvclient.Write{
 		Key: item.Key, Value: item.Value, IsDelete: item.Deleted, IdempotencyKey: w.write.IdempotencyKey, IgnoresGroupLimit: true,
-		SkipsChangedKey: w.write.InPlace,
+		// Another attempt of the task may omit this key as expired, so its own version does not always exclude a delayed write.
+		SkipsChangedKey: w.write.InPlace, KeepsLaterWrite: true,
 	}
 	if item.ExpiresAt != 0 {
 		write.Expiry.At = kvclient.Explicit(hlc.Timestamp(item.ExpiresAt))

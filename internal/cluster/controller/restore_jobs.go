@@ -22,7 +22,30 @@ func (s *termState) startRestoreJob(ctx context.Context, origin catalog.Origin, 
 		return nil, err
 	}
 	options.Url = location.String()
-	return s.catalog.StartRestoreJob(ctx, origin, options)
+	job, err := s.catalog.StartRestoreJob(ctx, origin, options)
+	if err != nil || !options.IsRollback() {
+		return job, err
+	}
+	return s.awaitRollbackStart(ctx, job)
+}
+
+// awaitRollbackStart returns once the rollback keeps every later write of a client (I1), or has ended.
+func (s *termState) awaitRollbackStart(ctx context.Context, job *wire.RestoreJob) (*wire.RestoreJob, error) {
+	for id := job.Id; job.IsRunning() && job.Progress.StartedAt == 0; {
+		var jobs []*wire.RestoreJob
+		err := s.config.Runtime.Sleep(ctx, restorePollInterval/2)
+		if err == nil {
+			jobs, _, err = s.catalog.ListRestoreJobs(ctx, 0)
+		}
+		if err == nil {
+			job, err = wire.FindRestoreJob(jobs, id)
+		}
+		if err != nil {
+			return nil, wire.Errorf(wire.Code_CODE_OUTCOME_UNKNOWN,
+				"restore %d is stored, but has not reached all shards of the tenant; see 'driftproof restore list': %v", id, err)
+		}
+	}
+	return job, nil
 }
 
 // runRestoreJob returns once the running job, if any, has a result, or the term has ended.

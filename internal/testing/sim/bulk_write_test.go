@@ -141,3 +141,34 @@ func TestRollbackFenceOutlastsSplitsMergesAndRestarts(t *testing.T) {
 		requireFence("x")
 	})
 }
+
+func TestImportReplacesEarlierWritesButNoLaterOne(t *testing.T) {
+	runScenario(t, Config{Retention: time.Minute}, func(c *Cluster) {
+		client, other := c.NewClient(), c.NewClient()
+		tenant := client.MustCreateTenant("a")
+		write := func(writer *Client, value string, isImported bool) {
+			require.Zero(c, writer.session.PinTenant(tenant).WriteBulk(context.Background(), []kvclient.Write{{Key: []byte("key"), Value: []byte(value), IsImported: isImported}}))
+		}
+		requireValue := func(expected string) {
+			require.Equal(c, []history.Item{{Key: "key", Digest: history.ComputeDigest([]byte(expected))}}, other.listContent(tenant))
+		}
+		// The other session stamps the earlier write above the importer's estimate of the time.
+		other.session.Observe(c.Now().Add(300 * time.Millisecond).Timestamp())
+		write(other, "earlier", false)
+		var sent *wire.Request
+		client.InterceptResponse = func(request *wire.Request, _ *wire.Response) bool {
+			if request.Operation == wire.Operation_OPERATION_BULK_WRITE {
+				sent = request.CloneVT()
+			}
+			return true
+		}
+		write(client, "imported", true)
+		requireValue("imported")
+
+		write(other, "later", false)
+		sent.RequestId = client.router.NewRequestID() // No attempt of a failed import's request has been applied.
+		require.NoError(c, client.router.DoBulkWrite(router.WithFirstAttempt(context.Background(), hlc.Timestamp(sent.FirstAttempt)), sent).Err())
+		requireValue("later")
+		client.deleteUnrecordedTenant(tenant)
+	})
+}

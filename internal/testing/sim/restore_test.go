@@ -11,8 +11,10 @@ import (
 
 	"github.com/driftproof/driftproof/internal/backup/archive"
 	"github.com/driftproof/driftproof/internal/backup/objectstore/storetest"
+	"github.com/driftproof/driftproof/internal/base/hlc"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/kvclient"
+	"github.com/driftproof/driftproof/internal/kvclient/router"
 	"github.com/driftproof/driftproof/internal/testing/history"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -27,8 +29,13 @@ func TestRestoreSeeds(t *testing.T) {
 }
 
 // storeBackup writes a full backup of tenant ID 1 with keyCount keys, each section in an object of its own.
-func storeBackup(c *Cluster, keyCount int) (content []history.Item) {
-	source, at := c.ObjectStore.GetArchive(), uint64(c.Now().Timestamp())
+func storeBackup(c *Cluster, keyCount int) []history.Item {
+	return storeBackupAt(c, uint64(c.Now().Timestamp()), keyCount, func(*wire.Item) {})
+}
+
+// storeBackupAt passes each of the tenant's items to modify first.
+func storeBackupAt(c *Cluster, at uint64, keyCount int, modify func(*wire.Item)) (content []history.Item) {
+	source := c.ObjectStore.GetArchive()
 	var sections []*wire.Section
 	upload := func(items ...*wire.Item) {
 		object := source.NewObjectWriter(2, 0, uint64(len(sections)))
@@ -43,6 +50,7 @@ func storeBackup(c *Cluster, keyCount int) (content []history.Item) {
 	var items []*wire.Item
 	for index := range keyCount {
 		item := &wire.Item{TenantId: 1, Key: fmt.Appendf(nil, "%05d", index), Value: fmt.Append(nil, index), Timestamp: 1}
+		modify(item)
 		content = append(content, history.Item{Key: string(item.Key), Digest: history.ComputeDigest(item.Value)})
 		if items = append(items, item); len(items) == 4096 || index == keyCount-1 {
 			upload(items...)
@@ -183,6 +191,90 @@ func TestOtherNodesRestoreForThoseWithoutTheStore(t *testing.T) {
 			}
 		}
 		require.NoError(c, client.WaitForRestore(client.StartRestore(kvclient.RestoreOptions{}), nil).Err)
+		client.requireRestoredContent(expected)
+	})
+}
+
+// startRollbackScenario restores the tenant of storeBackup, and overwrites its key "00000".
+func startRollbackScenario(c *Cluster) (client *Client, backedUp []history.Item, put func(key string)) {
+	client, backedUp = c.NewClient(), storeBackup(c, 3)
+	require.NoError(c, client.WaitForRestore(client.StartRestore(kvclient.RestoreOptions{}), nil).Err)
+	put = func(key string) {
+		// A new client has no session, so only the shard's own timestamps order the write.
+		_, err := c.NewClient().session.PinTenant(kvclient.TenantInfo{ID: 1}).Write(context.Background(), kvclient.Write{Key: []byte(key), Value: []byte("client")})
+		require.NoError(c, err)
+	}
+	put("00000")
+	return client, backedUp, put
+}
+
+// sendLateRollbackWrite is the request of a task that has outlived its rollback.
+func (c *Client) sendLateRollbackWrite(startedAt hlc.Timestamp) error {
+	return c.session.PinTenant(kvclient.TenantInfo{ID: 1}).WriteBulk(router.WithFirstAttempt(context.Background(), startedAt),
+		[]kvclient.Write{{Key: []byte("00002"), Value: []byte("late"), IdempotencyKey: "late", SkipsChangedKey: true}}).Err
+}
+
+func TestCanceledRollbackWritesNothingMore(t *testing.T) {
+	runScenario(t, Config{Retention: time.Minute}, func(c *Cluster) {
+		client, expected, _ := startRollbackScenario(c)
+		failReads(c, "01", 1)
+		id := client.StartRestore(kvclient.RestoreOptions{Tenant: "acme", IsInPlace: true})
+		client.WaitForRestore(id, hasWarning)
+		_, err := client.session.CancelRestore(context.Background(), id)
+		require.NoError(c, err)
+		restore := client.WaitForRestore(id, nil)
+		require.Equal(c, "canceled", restore.State)
+		require.ErrorContains(c, client.sendLateRollbackWrite(restore.StartedAt), "a rollback of tenant")
+		expected[0].Digest = history.ComputeDigest([]byte("client"))
+		client.requireRestoredContent(expected)
+	})
+}
+
+func TestRollbackEndsTheWritesOfAKilledOne(t *testing.T) {
+	runScenario(t, Config{Retention: time.Minute}, func(c *Cluster) {
+		client, expected, _ := startRollbackScenario(c)
+		require.NoError(c, client.session.ObserveTenant(context.Background(), 1))
+		killedStartedAt := client.session.Timestamp()
+		id := client.StartRestore(kvclient.RestoreOptions{Tenant: "acme", IsInPlace: true})
+		require.ErrorContains(c, client.sendLateRollbackWrite(killedStartedAt), "a rollback of tenant")
+		require.NoError(c, client.WaitForRestore(id, nil).Err)
+		client.requireRestoredContent(expected)
+	})
+}
+
+func TestRollbackKeepsAWriteThatFollowsItsStartOnASlowClock(t *testing.T) {
+	runScenario(t, Config{}, func(c *Cluster) {
+		client, expected, put := startRollbackScenario(c)
+		client.MustLead(keyspace.CatalogTenant, "", c.Nodes[0])
+		client.MustLead(1, "00001", c.Nodes[1])
+		skewClocks(c, c.Nodes[0])
+		c.ObjectStore.Latency = time.Second
+		id := client.StartRestore(kvclient.RestoreOptions{Tenant: "acme", IsInPlace: true})
+		put("00001")
+		require.NoError(c, client.WaitForRestore(id, nil).Err)
+		expected[1].Digest = history.ComputeDigest([]byte("client"))
+		client.requireRestoredContent(expected)
+	})
+}
+
+func TestEveryRestoreJudgesExpiriesByTheWallClocks(t *testing.T) {
+	runScenario(t, Config{CommonClockError: time.Hour}, func(c *Cluster) {
+		client, now := c.NewClient(), c.Now().Timestamp()
+		expected := storeBackupAt(c, uint64(now.Add(time.Hour)), 2, func(item *wire.Item) {
+			if item.ExpiresAt = uint64(now.Add(30 * time.Minute)); string(item.Key) == "00001" {
+				item.ExpiresAt = uint64(now.Add(-time.Second))
+			}
+		})[:1]
+		for _, options := range []kvclient.RestoreOptions{{}, {Tenant: "acme", IsInPlace: true}, {Tenant: "acme", NewName: "copy"}} {
+			restore := client.WaitForRestore(client.StartRestore(options), nil)
+			require.NoError(c, restore.Err)
+			tenant := kvclient.TenantInfo{ID: max(restore.TenantID, 1), Name: options.NewName}
+			require.Equal(c, expected, client.listContent(tenant), "%+v", options)
+			require.LessOrEqual(c, restore.RecordCount, uint64(1), "an expired key was written")
+			if tenant.Name != "" {
+				client.deleteUnrecordedTenant(tenant)
+			}
+		}
 		client.requireRestoredContent(expected)
 	})
 }

@@ -83,7 +83,11 @@ func (s *Source) runRestore(ctx context.Context, job bulk.Job, config restore.Co
 		Reader: restore.Reader{Runtime: config.Runtime, ReadSection: s.readSection, ChangeBytes: changeBytes}, Target: config.Target, OnWritten: job.Progress.AddRecords,
 	}
 	run := restore.NewRun(config, nil)
-	err = run.Restore(ctx, source)
+	if err = run.Restore(ctx, source); err != nil {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), abortTimeout)
+		defer cancel()
+		err = run.AbandonRollback(ctx, err)
+	}
 	return run.GetProgress(), err
 }
 

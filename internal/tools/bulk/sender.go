@@ -122,7 +122,7 @@ func (s *sender) attemptBatch(ctx context.Context, tenant *client.Tenant, writes
 	requests := make([]client.BulkWrite, s.countBatch(writes))
 	for index, write := range writes[:len(requests)] {
 		requests[index] = client.BulkWrite{
-			Key: write.Key, Value: write.Value, IsDelete: write.IsDelete, IgnoresGroupLimit: s.options.IgnoresGroupLimit,
+			Key: write.Key, Value: write.Value, IsDelete: write.IsDelete, IgnoresGroupLimit: s.options.IgnoresGroupLimit, IsImported: true,
 		}
 		if write.ExpiresAt != 0 && !s.options.ClearsExpiry {
 			requests[index].Expiry.At.Value, requests[index].Expiry.At.IsSet = write.ExpiresAt, true

@@ -89,12 +89,10 @@ func (c limitedConnection) Read(buffer []byte) (int, error) {
 func startLinkFixture(t *testing.T) *linkFixture {
 	const address = "node:1"
 	f, span, listener := &linkFixture{usageLimiter: rate.NewLimiter(1, 1)}, keyspace.FullSpan(), bufconn.Listen(64<<10)
-	directory, err := (&wire.Directory{
-		Nodes: []*wire.Node{{Id: 1, Address: address}},
-		Routes: []*wire.Route{{LeaderNodeId: 1, Term: 1, Shard: &wire.Descriptor{
-			ShardId: 1, Generation: 1, StartKey: span.Start, EndKey: span.End, Replicas: []*wire.Replica{{NodeId: 1}},
-		}}},
-	}).MarshalVT()
+	route := &wire.Route{LeaderNodeId: 1, Term: 1, Shard: &wire.Descriptor{
+		ShardId: 1, Generation: 1, StartKey: span.Start, EndKey: span.End, Replicas: []*wire.Replica{{NodeId: 1}},
+	}}
+	directory, err := (&wire.Directory{Nodes: []*wire.Node{{Id: 1, Address: address}}, Routes: []*wire.Route{route}}).MarshalVT()
 	require.NoError(t, err)
 	framingtest.Serve(t, listener, batchwire.ServiceName, batchserver.NewHandler(func(requests []*wire.Request, respond func(*wire.Response)) {
 		for _, request := range requests {
@@ -103,7 +101,7 @@ func startLinkFixture(t *testing.T) *linkFixture {
 			case operation == wire.Operation_OPERATION_DIRECTORY:
 				response.Value = directory
 			case operation == wire.Operation_OPERATION_READ_TIMESTAMP:
-				response.AcceptsBulkWrites = !f.lacksBulkWrites.Load()
+				response.AcceptsBulkWrites, response.Route = !f.lacksBulkWrites.Load(), route
 			case f.isDroppingRequests.Load():
 				continue
 			case f.isUnavailable.Load():

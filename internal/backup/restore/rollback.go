@@ -1,0 +1,140 @@
+package restore
+
+// A rollback (I1) begins with three steps, in this order:
+//
+//  1. It fences the earlier rollbacks, whose late writes it would take for a client's.
+//  2. It takes its start above the fences, and holds the tenant there.
+//  3. It raises each shard to the start, so that every later write is above it, whatever the shard's clock.
+//
+// Only then does it report the start, and read the backup.
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/driftproof/driftproof/internal/base/hlc"
+	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/kvclient"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// rollBackTenant writes the difference between the tenant at the run's start and the backup, to the keys that no client has written since.
+func (r *Run) rollBackTenant(ctx context.Context) error {
+	tenant := r.tenants[0]
+	existingID, err := r.findRollbackTarget(ctx)
+	// safeguard: I1-same-tenant
+	if err == nil && existingID != tenant.Id {
+		err = wire.Errorf(wire.Code_CODE_CONDITION_FAILED,
+			"tenant %q has ID %d in the cluster and ID %d in the backup, so it is another tenant; restore it with --as", tenant.Name, existingID, tenant.Id)
+	}
+	if err == nil {
+		err = r.call(ctx, r.checkSourceCluster)
+	}
+	if err == nil {
+		err = r.beginRollback(ctx)
+	}
+	if err == nil {
+		err = r.verifySource(ctx)
+	}
+	if err != nil {
+		return r.describeRefusal(err)
+	}
+	if err := r.writeData(ctx); err != nil {
+		return r.describeInterruption(err)
+	}
+	return nil
+}
+
+// findRollbackTarget returns the ID that has the tenant's name, which must be the held one if there is any.
+func (r *Run) findRollbackTarget(ctx context.Context) (uint64, error) {
+	name, heldID := r.config.Options.Tenant, r.GetProgress().TenantId
+	switch id, err := r.findTenantID(ctx, name); {
+	case err != nil:
+		return 0, err
+	case id == 0:
+		return 0, wire.Errorf(wire.Code_CODE_TENANT_NOT_FOUND, "the cluster has no tenant %q; restore it without --in-place", name)
+	case heldID != 0 && id != heldID:
+		return 0, wire.Errorf(wire.Code_CODE_TENANT_NOT_FOUND, "tenant %q with ID %d was deleted during its rollback", name, heldID)
+	default:
+		return id, r.requireExtendedVersion(ctx, "--in-place needs", "")
+	}
+}
+
+// beginRollback does nothing if this or an earlier process has completed it.
+func (r *Run) beginRollback(ctx context.Context) error {
+	progress, session := r.GetProgress(), r.config.Session
+	if progress.StartedAt != 0 {
+		return nil
+	}
+	id, err := r.findRollbackTarget(ctx)
+	tenant := keyspace.TenantID(id)
+	// The progress names the tenant once it is held, and a new fence would then end this rollback too.
+	if err == nil && progress.TenantId == 0 {
+		err = r.fenceEarlierRollbacks(ctx, tenant)
+	}
+	if err != nil {
+		return err
+	}
+	startedAt, err := r.holdTenant(ctx, tenant)
+	if err != nil {
+		return err
+	}
+	session.Observe(startedAt)
+	if err := r.observeTenant(ctx, tenant); err != nil {
+		return err
+	}
+	r.updateProgress(func(progress *wire.RestoreProgress) { progress.TenantId, progress.StartedAt = id, uint64(startedAt) })
+	r.config.Printf("The rollback keeps the writes of clients above timestamp %d", startedAt)
+	return r.saveProgress(ctx)
+}
+
+func (r *Run) observeTenant(ctx context.Context, tenant keyspace.TenantID) error {
+	return r.call(ctx, func(ctx context.Context) error { return r.config.Session.ObserveTenant(ctx, tenant) })
+}
+
+// fenceEarlierRollbacks relies on step 3: a rollback that has written anything started below the timestamps of all shards.
+func (r *Run) fenceEarlierRollbacks(ctx context.Context, tenant keyspace.TenantID) error {
+	if err := r.observeTenant(ctx, tenant); err != nil {
+		return err
+	}
+	before := r.config.Session.Timestamp()
+	// A deposed controller fails here, so no successor has started this rollback below before.
+	if err := r.saveProgress(ctx); err != nil {
+		return err
+	}
+	return r.fenceRollbacks(ctx, tenant, before)
+}
+
+func (r *Run) fenceRollbacks(ctx context.Context, tenant keyspace.TenantID, before hlc.Timestamp) error {
+	return r.call(ctx, func(ctx context.Context) error { return r.config.Session.FenceRollbacks(ctx, tenant, before) })
+}
+
+// mayHaveRollbackWrites reports whether any process can have sent a write of a rollback.
+func (r *Run) mayHaveRollbackWrites() bool {
+	return r.config.Options.InPlace && r.GetProgress().Phase >= wire.RestorePhase_RESTORE_PHASE_WRITING
+}
+
+// AbandonRollback fences the writes of a rollback that has failed with cause, and that no process will continue.
+// It returns cause, with a warning if the fence has failed too. It does nothing for other restores.
+func (r *Run) AbandonRollback(ctx context.Context, cause error) error {
+	if !r.mayHaveRollbackWrites() {
+		return cause
+	}
+	progress := r.GetProgress()
+	if err := r.fenceRollbacks(ctx, keyspace.TenantID(progress.TenantId), hlc.Timestamp(progress.StartedAt)+1); err != nil {
+		return fmt.Errorf("%w\nIts writes may still be applied until the tenant's next rollback begins, because a shard has not answered: %s", cause, formatError(err))
+	}
+	r.updateProgress(func(progress *wire.RestoreProgress) { progress.Totals.Timestamp = uint64(r.config.Session.Timestamp()) })
+	return cause
+}
+
+// checkSourceCluster refuses a backup whose tenant IDs mean nothing here: every new cluster issues the same ones.
+func (r *Run) checkSourceCluster(ctx context.Context) error {
+	info, err := r.config.Session.GetCatalogInfo(ctx, kvclient.OptionalTimestamp{})
+	// safeguard: I1-same-cluster
+	if err != nil || r.source.ClusterID == info.ClusterId || (r.source.ClusterID != "" && r.source.ClusterID == info.Restore.GetSourceClusterId()) {
+		return err
+	}
+	return wire.Errorf(wire.Code_CODE_CONDITION_FAILED, "the backup is of another cluster, %.64q, so its tenant %q is not that of cluster %q; restore it with --as",
+		r.source.ClusterID, r.tenants[0].Name, info.ClusterId)
+}
