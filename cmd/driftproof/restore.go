@@ -44,12 +44,12 @@ func newRestoreCommand() *cobra.Command {
 	f := &restoreFlags{clientFlags: addClientFlags(command, bulkTimeout), tenant: addTenantFlags(command, "restore only the tenant that has this name in the backup")}
 	flags := command.Flags()
 	flags.Lookup("tenant-id").Usage = "the tenant's ID in the backup, if several tenants have had the name"
-	f.at = addTimestampFlag(command, "at", "with a URL, the timestamp to restore (default: the newest restorable one)")
+	f.at = addTimestampFlag(command, "at", "with a URL, the timestamp to restore (default: the newest restorable one, or the newest that has --tenant)")
 	flags.IntVar(&f.number, "number", 0, "with a directory, the backup to restore, counting from 1 (default: the newest, or the newest that has --tenant)")
 	flags.StringVar(&f.options.NewName, "as", "", "name of the restored tenant (default: that of --tenant)")
 	flags.BoolVar(&f.options.IsInPlace, "in-place", false, "roll back the existing --tenant, while it serves")
 	flags.BoolVar(&f.options.ClearsExpiry, "clear-expiry", false, clearExpiryUsage)
-	flags.BoolVar(&f.options.IsVerifyOnly, "verify-only", false, "check the backup and stop; a directory needs no cluster")
+	flags.BoolVar(&f.options.IsVerifyOnly, "verify-only", false, "check the whole backup, or what --at or --number needs, and stop; a directory needs no cluster")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		f.options.Tenant, f.options.TenantID = f.tenant.name, client.TenantID(f.tenant.id)
 		isURL := strings.HasPrefix(arguments[0], "s3://") || strings.HasPrefix(arguments[0], "file://")
@@ -88,7 +88,11 @@ func (f *restoreFlags) restoreFromDirectory(command *cobra.Command, directory st
 		return err
 	}
 	if f.options.IsVerifyOnly {
-		if err := source.Verify(command.Context()); err != nil {
+		verify := source.Verify
+		if f.number == 0 {
+			verify = source.VerifyAll
+		}
+		if err := verify(command.Context()); err != nil {
 			return err
 		}
 		return printer{writer: command.OutOrStdout(), format: *f.output}.printResult(source.Summary, table{{"Verified " + describeBackup(source.Summary)}})

@@ -9,6 +9,8 @@ import (
 	"github.com/driftproof/driftproof/client"
 	"github.com/driftproof/driftproof/internal/base/clusterversion"
 	"github.com/driftproof/driftproof/internal/tools/localcluster"
+	"github.com/driftproof/driftproof/internal/tools/localcluster/clustertest"
+	"github.com/driftproof/driftproof/test/harness"
 )
 
 func TestNewOperationsOnAnEarlierReleaseNameTheUpgrade(t *testing.T) {
@@ -47,4 +49,33 @@ func TestEarlierReleaseTakesARateLimitAndRefusesAQuota(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, store.SetTenantLimit(t.Context(), tenant.Info().ID, 100))
 	require.ErrorIs(t, store.SetLimits(t.Context(), tenant.Info().ID, client.LimitChange{StoredBytes: new(uint64(1 << 20))}), client.ErrInvalidArgument)
+}
+
+func TestRollbackAcceptsTheBackupOfARestoreBeforeVersion4(t *testing.T) {
+	t.Parallel()
+	earlier, current, directory := buildRelease(t, clusterversion.Extended-1), clustertest.BuildBinary(t), t.TempDir()
+	source, sourceStore := startCluster(t, localcluster.Config{Binary: earlier, NodeCount: 1})
+	tenant, err := sourceStore.CreateTenant(t.Context(), "acme")
+	require.NoError(t, err)
+	runOnBackup(t, earlier, source, "backup", directory)
+	targets := map[*localcluster.Cluster]*client.Client{}
+	for _, binary := range []string{earlier, current} {
+		target, store := startCluster(t, localcluster.Config{Binary: earlier, NodeCount: 1})
+		runOnBackup(t, binary, target, "restore", directory)
+		targets[target] = store
+	}
+	_, err = tenant.Put(t.Context(), []byte("key"), []byte("later"))
+	require.NoError(t, err)
+	runOnBackup(t, earlier, source, "backup", directory)
+	for target, store := range targets {
+		replaceBinaries(t, current, target.Nodes...)
+		harness.WaitUntilServing(t, target)
+		for _, arguments := range [][]string{{"cluster", "upgrade"}, {"restore", directory, "--tenant", "acme", "--in-place"}} {
+			_, err := runCommand(t, current, addConnectionFlags(target, arguments...)...)
+			require.NoError(t, err)
+		}
+		restored, err := store.Tenant(t.Context(), "acme")
+		require.NoError(t, err)
+		require.Len(t, scanTenant(t, restored), 1)
+	}
 }

@@ -123,3 +123,21 @@ func TestExportChangesRefusesAStateOlderThanItsFiles(t *testing.T) {
 	require.Contains(t, f.requireFailure("", "export-changes", directory, "-t", "acme"), "start again with a full export")
 	requireEachKeyOnce(t, directory, 3)
 }
+
+func TestExportChangesReplacesOnlyTheFileOfAFailedRun(t *testing.T) {
+	t.Parallel()
+	f, directory := startFixture(t, localcluster.Config{NodeCount: 1}), t.TempDir()
+	tenant, statePath := f.createTenant("acme", "1", "billed"), filepath.Join(directory, "yesterday.json")
+	// A directory of this name fails the run after it has marked the state.
+	obstacle := filepath.Join(directory, ".changes-since-0.jsonl.partial")
+	require.NoError(t, os.Mkdir(obstacle, 0o700))
+	f.requireFailure("", "export-changes", directory, "-t", "acme")
+	require.NoError(t, os.Remove(obstacle))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "changes-since-0.jsonl"), []byte("of the failed run"), 0o600))
+	require.EqualValues(t, 1, f.exportChanges(directory).RecordCount)
+
+	f.delete(tenant, "1")
+	require.NoError(t, os.Remove(statePath))
+	require.Contains(t, f.requireFailure("", "export-changes", directory, "-t", "acme"), "start again with a full export")
+	requireEachKeyOnce(t, directory, 1)
+}

@@ -157,3 +157,37 @@ func listNeededObjects(t *testing.T, directory string, at client.Timestamp) (pat
 	slices.Sort(paths)
 	return slices.Compact(paths)
 }
+
+func TestDeletedTenantIsRestoredAtItsLastTimestamp(t *testing.T) {
+	t.Parallel()
+	f, url, config := startBackedUpFixture(t)
+	first := f.createTenant("acme", "key", "first").Info()
+	deletedAt, err := f.store.DeleteTenant(t.Context(), first.Name, first.ID)
+	require.NoError(t, err)
+	second := f.createTenant("acme", "key", "second")
+	f.deleteTenant(second)
+	f.waitUntilRestorable(f.put(f.createTenant("other"), "key", "other"))
+	for name, options := range map[string]client.RestoreOptions{"first-by-timestamp": {At: deletedAt - 1}, "first-by-id": {TenantID: first.ID}, "second": {}} {
+		options.URL, options.Tenant, options.NewName = url, "acme", name
+		restore, err := f.runRestore(options)
+		require.NoError(t, err, name)
+		value, _, _ := strings.Cut(name, "-")
+		require.Equal(t, map[string]string{"key": value}, f.readCluster()[fmt.Sprint(name, "/", restore.TenantID)])
+		require.Equal(t, value == "first", restore.At == deletedAt-1, name)
+	}
+	target := startFixture(t, config)
+	target.requireSuccess("", "restore", url, "--at", (deletedAt - 1).String())
+	require.Equal(t, map[string]map[string]string{"acme/1": {"key": "first"}}, target.readCluster())
+}
+
+func TestVerificationOfADirectoryCoversItsEarlierFullBackups(t *testing.T) {
+	t.Parallel()
+	f, directory := startFixture(t, localcluster.Config{NodeCount: 1}), t.TempDir()
+	f.createTenant("acme", "key", "value")
+	f.requireSuccess("", "backup", directory)
+	f.requireSuccess("", "backup", directory, "--full")
+	f.requireSuccess("", "restore", directory, "--verify-only")
+	require.NoError(t, os.RemoveAll(filepath.Join(directory, "000001")))
+	require.Contains(t, f.requireFailure("", "restore", directory, "--verify-only"), "000001")
+	f.requireSuccess("", "restore", directory, "--verify-only", "--number", "2")
+}

@@ -18,6 +18,8 @@ import (
 // readConcurrency bounds the manifests or sections that are read at once.
 const readConcurrency = 32
 
+var errNoFullBackup = fmt.Errorf("%w: the first full backup is incomplete", ErrNotRestorable)
+
 // Window is an inclusive interval of restorable timestamps.
 type Window struct{ From, Until hlc.Timestamp }
 
@@ -67,9 +69,41 @@ func (a *Archive) PlanRestore(ctx context.Context, runtime task.Runtime, at hlc.
 		intervals = append(intervals, fmt.Sprintf("from %s to %s", FormatTimestamp(window.From), FormatTimestamp(window.Until)))
 	}
 	if len(intervals) == 0 {
-		return nil, fmt.Errorf("%w: the first full backup is incomplete", ErrNotRestorable)
+		return nil, errNoFullBackup
 	}
 	return nil, fmt.Errorf("%w: it is %s, and the backup reaches %s", ErrNotRestorable, FormatTimestamp(at), strings.Join(intervals, ", and "))
+}
+
+// VisitGenerations passes visit the plan for the end of each complete generation, newest first, until it returns false or an error.
+// Together they have every section that a restorable timestamp needs. An older generation that was pruned meanwhile is no error.
+func (a *Archive) VisitGenerations(ctx context.Context, runtime task.Runtime, visit func(_ *Plan, window Window) (bool, error)) error {
+	latest, err := a.ReadLatest(ctx)
+	if err != nil {
+		return err
+	}
+	complete := slices.DeleteFunc(slices.Clone(latest.Generations), func(generation *wire.Generation) bool { return generation.CompleteNumber == 0 })
+	if len(complete) == 0 {
+		return errNoFullBackup
+	}
+	for index, generation := range slices.Backward(complete) {
+		window, continues := Window{hlc.Timestamp(generation.RestorableFrom), hlc.Timestamp(generation.RestorableUntil)}, false
+		plan, err := a.planGeneration(ctx, runtime, latest, generation, window.Until)
+		if err == nil {
+			continues, err = visit(plan, window)
+		}
+		if err != nil && index < len(complete)-1 && a.isPruned(ctx, generation) {
+			return nil // So are the older ones.
+		}
+		if err != nil || !continues {
+			return err
+		}
+	}
+	return nil
+}
+
+func (a *Archive) isPruned(ctx context.Context, generation *wire.Generation) bool {
+	latest, err := a.ReadLatest(ctx)
+	return err == nil && latest.Generations[0].FirstNumber > generation.FirstNumber
 }
 
 // FormatTimestamp returns timestamp with its time.
@@ -106,24 +140,59 @@ func (a *Archive) planGeneration(ctx context.Context, runtime task.Runtime, late
 	return nil, describeDamage(MakeManifestName(latest.Number), "changed while it was read")
 }
 
-// ReadState returns the values of span at plan.Timestamp, in key order. It keeps them all in memory.
-func (a *Archive) ReadState(ctx context.Context, runtime task.Runtime, plan *Plan, span keyspace.Span) ([]*wire.Item, error) {
+// visitVersions passes visit the versions of span at or below plan.Timestamp, in any order.
+func (a *Archive) visitVersions(ctx context.Context, runtime task.Runtime, plan *Plan, span keyspace.Span, visit func(*wire.Item)) error {
 	sections := slices.DeleteFunc(slices.Concat(plan.Full, plan.Changes), func(section *wire.Section) bool { return !Overlaps(section, span) })
-	newest := map[string]*wire.Item{}
 	for batch := range slices.Chunk(sections, readConcurrency) {
 		pages, errs := make([][]*wire.Item, len(batch)), make([]error, len(batch))
 		task.RunParallel(runtime, len(batch), len(batch), func(index int) { pages[index], errs[index] = a.ReadSection(ctx, batch[index]) })
 		if err := cmp.Or(errs...); err != nil {
-			return nil, err
+			return err
 		}
 		for _, item := range slices.Concat(pages...) {
-			key := string(makeKey(item))
-			if item.Timestamp <= uint64(plan.Timestamp) && item.Timestamp > newest[key].GetTimestamp() && span.Contains(keyspace.TenantID(item.TenantId), item.Key) {
-				newest[key] = item
+			if item.Timestamp <= uint64(plan.Timestamp) && span.Contains(keyspace.TenantID(item.TenantId), item.Key) {
+				visit(item)
 			}
 		}
 	}
+	return nil
+}
+
+// ReadState returns the values of span at plan.Timestamp, in key order. It keeps them all in memory.
+func (a *Archive) ReadState(ctx context.Context, runtime task.Runtime, plan *Plan, span keyspace.Span) ([]*wire.Item, error) {
+	newest := map[string]*wire.Item{}
+	err := a.visitVersions(ctx, runtime, plan, span, func(item *wire.Item) {
+		if key := string(makeKey(item)); item.Timestamp > newest[key].GetTimestamp() {
+			newest[key] = item
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
 	return slices.DeleteFunc(slices.SortedFunc(maps.Values(newest), CompareItems), (*wire.Item).GetDeleted), nil
+}
+
+// FindLastTimestamp returns the newest restorable timestamp at which a tenant had name and, unless it is 0, id. It returns 0 if there is none.
+func (a *Archive) FindLastTimestamp(ctx context.Context, runtime task.Runtime, name string, id uint64) (last hlc.Timestamp, err error) {
+	key := keyspace.TenantNamePrefix + name
+	err = a.VisitGenerations(ctx, runtime, func(plan *Plan, window Window) (bool, error) {
+		var versions []*wire.Item
+		err := a.visitVersions(ctx, runtime, plan, keyspace.UserSpan(keyspace.CatalogTenant, []byte(key), []byte(key+"\x00")), func(item *wire.Item) {
+			versions = append(versions, item.CloneVT()) // item would keep the buffer of its whole section.
+		})
+		slices.SortFunc(versions, CompareItems)
+		end := window.Until
+		for _, version := range slices.Backward(versions) {
+			tenant := &wire.Tenant{}
+			if end >= window.From && !version.Deleted && tenant.UnmarshalVT(version.Value) == nil && (id == 0 || id == tenant.Id) {
+				last = end
+				break
+			}
+			end = hlc.Timestamp(version.Timestamp) - 1
+		}
+		return last == 0, err
+	})
+	return last, err
 }
 
 // Catalog is the source's metadata at a plan's timestamp.

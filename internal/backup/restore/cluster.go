@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/driftproof/driftproof/internal/base/hlc"
 	"github.com/driftproof/driftproof/internal/kvclient"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -24,11 +25,20 @@ type clusterRun struct {
 	state *wire.RestoreState
 }
 
+// ComputeBackupID identifies the state that a restore of a whole cluster writes.
+func ComputeBackupID(clusterID string, at hlc.Timestamp, clearsExpiry bool) []byte {
+	id := sha256.Sum256(fmt.Appendln(nil, clusterID, uint64(at), clearsExpiry))
+	return id[:]
+}
+
 // restoreCluster writes to a cluster that has never had a tenant, or continues an incomplete restore of the same state.
 // The tenants get their names after all data is written.
 func (r *Run) restoreCluster(ctx context.Context) error {
-	backupID := sha256.Sum256(fmt.Appendln(nil, r.source.ClusterID, uint64(r.source.Timestamp), r.config.Options.ClearExpiry))
-	c := &clusterRun{Run: r, backupID: backupID[:]}
+	c := &clusterRun{Run: r, backupID: ComputeBackupID(r.source.ClusterID, r.source.Timestamp, r.config.Options.ClearExpiry)}
+	// A restore of the same timestamp without these tenants has other writes and steps.
+	if slices.ContainsFunc(r.tenants, (*wire.Tenant).GetDeleting) {
+		c.backupID = append(c.backupID, 1)
+	}
 	err := c.checkCluster(ctx)
 	if err == nil && c.state.GetIsComplete() {
 		return nil

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/backup/archive"
@@ -95,12 +96,29 @@ func (n Node) restoreFromURL(ctx context.Context, run *Run) error {
 	opened, err := n.openArchive(ctx, run)
 	var source *Source
 	if err == nil {
-		source, err = n.readSource(ctx, opened, hlc.Timestamp(cmp.Or(run.GetProgress().At, options.At)))
+		source, err = n.selectSource(ctx, opened, options, hlc.Timestamp(cmp.Or(run.GetProgress().At, options.At)))
 	}
 	if err != nil {
 		return run.describeRefusal(fmt.Errorf("%s: %w", options.Url, classifyArchiveError(err)))
 	}
+	if options.VerifyOnly && options.At == 0 {
+		source.Verify = func(ctx context.Context) error { return run.verifyGenerations(ctx, opened) }
+	}
 	return run.Restore(ctx, source)
+}
+
+// selectSource takes an at of 0 for the newest restorable timestamp that has the selected tenant, if there is one.
+func (n Node) selectSource(ctx context.Context, opened *archive.Archive, options *wire.RestoreOptions, at hlc.Timestamp) (*Source, error) {
+	source, err := n.readSource(ctx, opened, at)
+	if err != nil || at != 0 || options.Tenant == "" || slices.ContainsFunc(source.Tenants, func(tenant *wire.Tenant) bool {
+		return tenant.Name == options.Tenant && tenant.Id == cmp.Or(options.TenantId, tenant.Id)
+	}) {
+		return source, err
+	}
+	if at, err = opened.FindLastTimestamp(ctx, n.Runtime, options.Tenant, options.TenantId); err != nil || at == 0 {
+		return source, err
+	}
+	return n.readSource(ctx, opened, at)
 }
 
 // openArchive returns an archive whose reads each have a timeout, and outlast an outage.

@@ -31,8 +31,10 @@ const minRetryDelay, maxRetryDelay = 20 * time.Millisecond, 2 * time.Second
 type Source struct {
 	archive.Plan
 	archive.Catalog
-	// Verify, unless it is nil, replaces the tasks that verify. It sets the Plan's sections, and ExpiringTenants.
+	// Verify, unless it is nil, replaces the verification of the Plan's sections. For a directory it sets them, and ExpiringTenants.
 	Verify func(context.Context) error
+	// ListRestoreIDs returns the wire.RestoreState.BackupId of each restore of the source's backups that can have run below cluster version 4. It may be nil.
+	ListRestoreIDs func() [][]byte
 	// ExpiringTenants is needed only by a restore that can run below cluster version 4.
 	ExpiringTenants map[uint64]bool
 }
@@ -133,8 +135,11 @@ func (r *Run) Restore(ctx context.Context, source *Source) error {
 func (r *Run) selectTenants() error {
 	options := r.config.Options
 	r.tenants = slices.DeleteFunc(slices.Clone(r.source.Tenants), func(tenant *wire.Tenant) bool {
-		// A deletion that has begun always completes (N2), so a restore must not undo it.
-		return tenant.Deleting || (options.Tenant != "" && tenant.Name != options.Tenant)
+		if options.Tenant != "" {
+			return tenant.Name != options.Tenant
+		}
+		// A deletion that has begun always completes (N2), so only a restore that names the tenant or the timestamp undoes it.
+		return tenant.Deleting && options.At == 0
 	})
 	switch {
 	case options.Tenant == "":
@@ -193,7 +198,7 @@ func (r *Run) verifySource(ctx context.Context) error {
 	if r.source.Verify != nil {
 		return r.source.Verify(ctx)
 	}
-	return r.runVerification(ctx)
+	return r.verifySections(ctx, newTenantSet(r.tenants).selectSections(slices.Concat(r.source.Full, r.source.Changes)))
 }
 
 // checkSource makes the checks that need the sections.

@@ -9,8 +9,10 @@ package restore
 // Only then does it report the start, and read the backup.
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/driftproof/driftproof/internal/base/hlc"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
@@ -134,6 +136,10 @@ func (r *Run) checkSourceCluster(ctx context.Context) error {
 	// safeguard: I1-same-cluster
 	if err != nil || r.source.ClusterID == info.ClusterId || (r.source.ClusterID != "" && r.source.ClusterID == info.Restore.GetSourceClusterId()) {
 		return err
+	}
+	// A restore below cluster version 4 has recorded only its backup.
+	if r.source.ListRestoreIDs != nil && slices.ContainsFunc(r.source.ListRestoreIDs(), func(id []byte) bool { return bytes.Equal(id, info.Restore.GetBackupId()) }) {
+		return nil
 	}
 	return wire.Errorf(wire.Code_CODE_CONDITION_FAILED, "the backup is of another cluster, %.64q, so its tenant %q is not that of cluster %q; restore it with --as",
 		r.source.ClusterID, r.tenants[0].Name, info.ClusterId)

@@ -18,9 +18,18 @@ import (
 // tasksPerPart lets one task of a shard download while others write.
 const tasksPerPart = 3
 
-func (r *Run) runVerification(ctx context.Context) error {
-	tenants := newTenantSet(r.tenants)
-	sections := slices.Concat(tenants.selectSections(r.source.Full), tenants.selectSections(r.source.Changes))
+// verifyGenerations reads what any restorable timestamp needs of the selected tenant, or else of all tenants, also the deleted ones.
+func (r *Run) verifyGenerations(ctx context.Context, opened *archive.Archive) error {
+	return classifyArchiveError(opened.VisitGenerations(ctx, r.config.Runtime, func(plan *archive.Plan, _ archive.Window) (bool, error) {
+		sections := slices.Concat(plan.Full, plan.Changes)
+		if r.config.Options.Tenant != "" {
+			sections = tenantSet{uint64(keyspace.CatalogTenant), r.tenants[0].Id}.selectSections(sections)
+		}
+		return true, r.verifySections(ctx, sections)
+	}))
+}
+
+func (r *Run) verifySections(ctx context.Context, sections []*wire.Section) error {
 	runs := divideByReadCost(sections, chooseTaskCost(sections, computeReadCost))
 	r.startTasks(len(runs), 0)
 	return runUntilError(ctx, r.config.Runtime, len(runs), r.config.Executor.GetConcurrency(), func(ctx context.Context, index int) error {

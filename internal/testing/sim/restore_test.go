@@ -278,3 +278,34 @@ func TestEveryRestoreJudgesExpiriesByTheWallClocks(t *testing.T) {
 		client.requireRestoredContent(expected)
 	})
 }
+
+func TestVerificationCoversEveryGenerationAndDeletedTenants(t *testing.T) {
+	runScenario(t, Config{}, func(c *Cluster) {
+		s := startBackupScenario(c, kvclient.BackupConfig{Keep: 5 * time.Second})
+		verify := func() error {
+			return s.client.WaitForRestore(s.client.StartRestore(kvclient.RestoreOptions{IsVerifyOnly: true}), nil).Err
+		}
+		deleted := s.client.MustCreateTenant("deleted")
+		s.client.WaitUntilRestorable(s.client.MustPut(s.tenant, "key").Timestamp)
+		s.client.WaitUntilRestorable(s.client.MustPut(deleted, "key").Timestamp)
+		changes := s.readLatest().Changes
+		require.Len(c, changes, 1)
+		require.True(c, s.client.DeleteTenant(deleted).IsServed())
+		c.WaitUntil("a second generation is complete", func() bool {
+			generations := s.readLatest().Generations
+			return len(generations) == 2 && generations[1].CompleteNumber != 0
+		})
+		require.NoError(c, verify())
+		c.ObjectStore.Damage(changes[0].ObjectName, func([]byte) []byte { return nil })
+		require.ErrorContains(c, verify(), changes[0].ObjectName)
+
+		// Pruning overtakes this verification, and the damage has then left the window.
+		c.ObjectStore.Intercept = func(call StoreCall) error {
+			if call.Operation == storetest.Open && call.Name == changes[0].ObjectName {
+				_ = call.Sleep(7 * time.Second)
+			}
+			return call.Execute()
+		}
+		require.NoError(c, verify())
+	})
+}

@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -26,8 +27,8 @@ type Source struct {
 	// ClearsExpiry restores each value without its expiry.
 	ClearsExpiry bool
 	directory    string
-	// chain starts with a full backup and ends with this one.
-	chain []entry
+	// entries are all backups of the directory. chain starts with a full backup and ends with this one.
+	entries, chain []entry
 	// indexes has that of each file, by its path, after Verify.
 	indexes map[string]*fileIndex
 }
@@ -54,7 +55,7 @@ func selectSource(directory string, entries []entry, number int) (*Source, error
 	if err != nil {
 		return nil, err
 	}
-	return &Source{Summary: chain[len(chain)-1].Summary, directory: directory, chain: chain}, nil
+	return &Source{Summary: chain[len(chain)-1].Summary, directory: directory, entries: entries, chain: chain}, nil
 }
 
 func (s *Source) getEntry() entry { return s.chain[len(s.chain)-1] }
@@ -100,7 +101,7 @@ func (s *Source) readSource(ctx context.Context, progress *bulk.Progress) (*rest
 	}
 	source := &restore.Source{
 		Plan:    archive.Plan{ClusterID: s.ClusterID, Timestamp: s.Timestamp, LastTenantID: uint64(backup.LastTenantID)},
-		Catalog: archive.Catalog{Settings: &wire.Settings{RetentionNs: int64(backup.Retention)}}, ExpiringTenants: map[uint64]bool{},
+		Catalog: archive.Catalog{Settings: &wire.Settings{RetentionNs: int64(backup.Retention)}}, ExpiringTenants: map[uint64]bool{}, ListRestoreIDs: s.listRestoreIDs,
 	}
 	for id, tenant := range tenants {
 		source.Tenants = append(source.Tenants, &wire.Tenant{Id: uint64(id), Name: tenant.name})
@@ -126,6 +127,26 @@ func (s *Source) readSource(ctx context.Context, progress *bulk.Progress) (*rest
 		return err
 	}
 	return source, nil
+}
+
+// listRestoreIDs returns what a cluster has stored if it was restored from any backup of the same source in the directory.
+func (s *Source) listRestoreIDs() (ids [][]byte) {
+	for index, backup := range s.entries {
+		chain, err := selectChain(s.entries, index+1)
+		if err != nil || backup.ClusterID != s.ClusterID {
+			continue
+		}
+		// The release of cluster version 3 hashed the chain.
+		digest := sha256.New()
+		for _, link := range chain {
+			fmt.Fprintln(digest, link.ClusterID, link.Number, uint64(link.Timestamp))
+		}
+		for _, file := range listFiles(chain) {
+			fmt.Fprintln(digest, file.SHA256)
+		}
+		ids = append(ids, digest.Sum(nil), restore.ComputeBackupID(s.ClusterID, backup.Timestamp, false), restore.ComputeBackupID(s.ClusterID, backup.Timestamp, true))
+	}
+	return ids
 }
 
 // findReusedIDs returns, for each tenant of the newest backup whose ID has another name in an earlier one, the number of

@@ -53,11 +53,16 @@ func (s *Source) indexFile(ctx context.Context, file fileEntry, index *fileIndex
 }
 
 // Verify reads every file that a restore needs, and checks it against the manifest. It also finds the sections of the data.
-func (s *Source) Verify(ctx context.Context) error {
+func (s *Source) Verify(ctx context.Context) error { return s.verifyEntries(ctx, s.chain) }
+
+// VerifyAll is Verify for every backup of the directory.
+func (s *Source) VerifyAll(ctx context.Context) error { return s.verifyEntries(ctx, s.entries) }
+
+func (s *Source) verifyEntries(ctx context.Context, entries []entry) error {
 	s.indexes = map[string]*fileIndex{}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(fileConcurrency)
-	for _, backup := range s.chain {
+	for _, backup := range entries {
 		for _, file := range listFiles([]entry{backup}) {
 			index := &fileIndex{number: backup.Number}
 			s.indexes[file.Path] = index

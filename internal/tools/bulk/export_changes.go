@@ -1,6 +1,6 @@
 package bulk
 
-// A run publishes its file before it records its timestamp, and releases the previous snapshot last.
+// A run marks the state as pending, publishes its file, records its timestamp, and releases the previous snapshot last.
 // After a failure at any step, the next run therefore either replaces that file or continues after it.
 
 import (
@@ -28,6 +28,8 @@ type changesState struct {
 	TenantID   client.TenantID  `json:"tenant_id,string"`
 	Timestamp  client.Timestamp `json:"timestamp"`
 	Checksum   *Checksum        `json:"checksum"`
+	// IsPending is set while no run that wrote the next file has succeeded. The other fields are zero before the first.
+	IsPending bool `json:"is_pending,omitempty"`
 }
 
 // Changes describes the file of one run of ExportChanges.
@@ -50,22 +52,27 @@ func readChangesState(path string) (state changesState, err error) {
 	if err := json.Unmarshal(data, &state); err != nil {
 		return state, fmt.Errorf("%s is damaged: %w", path, err)
 	}
-	if state.Timestamp == 0 || state.TenantID == 0 || state.Checksum == nil {
+	if state != (changesState{IsPending: true}) && (state.Timestamp == 0 || state.TenantID == 0 || state.Checksum == nil) {
 		return state, fmt.Errorf("%s lacks timestamp, tenant_id or checksum; %s", path, restartHint)
 	}
 	return state, nil
+}
+
+func writeChangesState(path string, state changesState) error {
+	return replaceFile(path, func(output io.Writer) error { return json.NewEncoder(output).Encode(state) })
 }
 
 const restartHint = "use a new directory to start again with a full export"
 
 const changesNameFormat = "changes-since-%d.jsonl"
 
-// checkNoLaterFile refuses a state that is missing or outdated. The next file would overlap the later ones, whose older values would then win.
+// checkNoLaterFile refuses a state that is missing or outdated. The next file would overlap the later ones, whose older values would then win,
+// or replace one that a consumer has read, and omit the deletes of its keys.
 func checkNoLaterFile(directory string, state changesState) error {
 	entries, err := os.ReadDir(directory)
 	for _, entry := range slices.Backward(entries) {
 		var since client.Timestamp
-		if _, err := fmt.Sscanf(entry.Name(), changesNameFormat, &since); err == nil && since > state.Timestamp {
+		if _, err := fmt.Sscanf(entry.Name(), changesNameFormat, &since); err == nil && (since > state.Timestamp || (since == state.Timestamp && !state.IsPending)) {
 			return fmt.Errorf("%s is missing, or older than %s; %s", changesStateName, filepath.Join(directory, entry.Name()), restartHint)
 		}
 	}
@@ -97,6 +104,10 @@ func (j Job) ExportChanges(ctx context.Context, tenant *client.Tenant, directory
 		return Changes{}, err
 	}
 	defer hold.Release()
+	previous.IsPending = true
+	if err := writeChangesState(statePath, previous); err != nil {
+		return Changes{}, err
+	}
 	changes := Changes{Path: filepath.Join(directory, fmt.Sprintf(changesNameFormat, previous.Timestamp)), Since: previous.Timestamp, Timestamp: hold.Timestamp}
 	err = replaceFile(changes.Path, func(output io.Writer) error {
 		scanned, err := j.Export(ctx, tenant, Interval{At: hold.Timestamp, Since: previous.Timestamp, SinceChecksum: previous.Checksum}, output)
@@ -123,7 +134,7 @@ func (j Job) commitChanges(ctx context.Context, tenant *client.Tenant, path stri
 		return err
 	}
 	state.SnapshotID = snapshot.ID
-	if err = replaceFile(path, func(output io.Writer) error { return json.NewEncoder(output).Encode(state) }); err != nil {
+	if err = writeChangesState(path, state); err != nil {
 		if stored, readErr := readChangesState(path); readErr == nil && stored.Timestamp != state.Timestamp {
 			j.ReleaseSnapshot(ctx, tenant, snapshot.ID)
 		}
