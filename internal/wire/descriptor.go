@@ -109,3 +109,36 @@ func (d *Descriptor) Supersedes(other *Descriptor) bool {
 
 // IsFrozen reports whether the shard is the right side of a merge.
 func (m *Merge) IsFrozen() bool { return m != nil && m.Phase != MergePhase_MERGE_PHASE_LOCKED }
+
+// GrowsByTwo reports whether the shard's next voters must be added together (S13). An even number tolerates
+// fewer failures than the odd one before it: two voters fail with either node, and four with one of three zones.
+func (d *Descriptor) GrowsByTwo() bool {
+	voterCount := len(d.Replicas) - len(d.ListLearners())
+	return voterCount == 1 || (voterCount == 3 && d.ID() == keyspace.CatalogShard)
+}
+
+// ListLearners returns the learners, oldest first. Only a shard that GrowsByTwo can have two.
+func (d *Descriptor) ListLearners() (learners []*Replica) {
+	for _, replica := range d.Replicas {
+		if replica.Role == Role_ROLE_LEARNER {
+			learners = append(learners, replica)
+		}
+	}
+	return learners
+}
+
+// FindNewestLearner returns the last of ListLearners, or nil.
+func (d *Descriptor) FindNewestLearner() *Replica {
+	for _, replica := range slices.Backward(d.Replicas) {
+		if replica.Role == Role_ROLE_LEARNER {
+			return replica
+		}
+	}
+	return nil
+}
+
+// AwaitsSecondLearner reports whether the shard has the first of two learners that become voters together.
+func (d *Descriptor) AwaitsSecondLearner() bool {
+	learners := d.ListLearners()
+	return len(learners) == 1 && learners[0].ReplacesNodeId == 0 && d.GrowsByTwo()
+}

@@ -95,7 +95,7 @@ func (p *placer) buildShardView(entry *shardEntry, now time.Time) placement.Shar
 		Destination: entry.move.Destination, Load: entry.load, IsCold: now.Sub(entry.activeAt) >= c.policy.MergeDelay,
 		WasMoved: now.Sub(entry.movedAt) < c.policy.MoveCooldown && !isPresplit, IsPresplit: isPresplit,
 		WasTransferred: now.Sub(entry.transferredAt) < c.policy.TransferCooldown, BusyFor: entry.history.GetBusyDuration(now), Nodes: entry.history.Nodes,
-		HasMoveTimedOut: entry.move.HasTimedOut(now), StalledNode: entry.move.FindStalledNode(now),
+		HasMoveTimedOut: entry.move.HasTimedOut(now), StalledNode: entry.move.FindStalledNode(now), HasLearnerSnapshot: entry.move.HasLearnerSnapshot(),
 	}
 	view.Load.Rate = entry.history.ExcludeBurst(entry.load.Rate, now)
 	if view.IsCatalog() {

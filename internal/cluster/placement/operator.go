@@ -25,7 +25,7 @@ const (
 type MoveOperator struct {
 	// Destination holds the nodes that the shard is moving to, one replica at a time. It is nil for a single replacement.
 	Destination []keyspace.NodeID
-	// learner is that of the shard's descriptor, or nil.
+	// learner is the newest of the shard's descriptor, or nil.
 	learner *wire.Replica
 	// lowestLag is the fewest entries that the learner has lacked in term. term is 0 until the learner has its snapshot.
 	lowestLag, term uint64
@@ -51,13 +51,14 @@ func (m *MoveOperator) ObserveDescriptor(descriptor *wire.Descriptor, now time.T
 			m.stalledNode = m.learner.Node()
 			m.timeoutCount++
 		case current == nil:
-		case current.Role == wire.Role_ROLE_LEARNER:
+		case current.ID() == descriptor.FindNewestLearner().ID():
 			return
+		case current.Role == wire.Role_ROLE_LEARNER:
 		default:
 			m.stalledNode, m.timeoutCount = 0, 0
 		}
 	}
-	m.learner, m.term, m.progressAt = descriptor.FindByRole(wire.Role_ROLE_LEARNER), 0, now
+	m.learner, m.term, m.progressAt = descriptor.FindNewestLearner(), 0, now
 }
 
 // ObserveLag takes the wire.ShardReport.LearnerLag of the leader of term. A new leader judges a promotion anew.
@@ -78,6 +79,9 @@ func (m *MoveOperator) HasTimedOut(now time.Time) bool {
 
 // HasLearner reports whether the shard has a learner now.
 func (m *MoveOperator) HasLearner() bool { return m.learner != nil }
+
+// HasLearnerSnapshot reports whether that learner has received its snapshot.
+func (m *MoveOperator) HasLearnerSnapshot() bool { return m.learner != nil && m.term != 0 }
 
 // FindStalledNode returns the node of the current learner if it has timed out, or else of one that did within CopyTimeout of the last progress, or 0.
 func (m *MoveOperator) FindStalledNode(now time.Time) keyspace.NodeID {

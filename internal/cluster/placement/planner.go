@@ -91,9 +91,9 @@ type ShardView struct {
 	IsPresplit bool
 	// IsCold is set once the shard has had little load and the same span for Policy.MergeDelay.
 	IsCold bool
-	// HasMoveTimedOut and StalledNode follow from its MoveOperator.
-	HasMoveTimedOut bool
-	StalledNode     keyspace.NodeID
+	// These follow from its MoveOperator.
+	HasMoveTimedOut, HasLearnerSnapshot bool
+	StalledNode                         keyspace.NodeID
 	// startsCooldown is set by the planner for the action of this pass.
 	startsCooldown bool
 	// isPaired is set by the planner for a shard that is about to merge.

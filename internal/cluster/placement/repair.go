@@ -26,24 +26,33 @@ func acceptAnyZone(*zoneNodes, int) bool { return true }
 // planRepairs restores the number of replicas first, and then their spread over zones.
 func (p *planner) planRepairs() {
 	for _, stage := range []func(*ShardView){
-		p.cancelMove, p.removeSurplusVoter, p.replaceLostVoter, p.addMissingVoter, p.replaceLeavingVoter, p.spreadOverZones,
+		p.superviseChange, p.removeSurplusVoter, p.replaceLostVoter, p.addMissingVoter, p.replaceLeavingVoter, p.spreadOverZones,
 	} {
 		p.visitReadyShards(stage)
 	}
 }
 
-// cancelMove removes a learner that has passed its deadline, is on a node that should lose its replicas, or delays a repair.
+// superviseChange removes a learner that has passed its deadline, is on a node that should lose its replicas, or delays a repair.
 // It also hides every shard with a membership change in progress from the later stages.
-func (p *planner) cancelMove(shard *ShardView) {
-	changing := findChangingReplica(shard.Descriptor)
-	if changing == nil {
+func (p *planner) superviseChange(shard *ShardView) {
+	descriptor := shard.Descriptor
+	if descriptor.IsStable() {
 		return
 	}
 	shard.IsReady = false
-	node := p.getNode(changing.Node())
-	if changing.Role == wire.Role_ROLE_LEARNER && (shard.HasMoveTimedOut || !p.canKeepLearner(node, changing) || p.delaysRepair(shard, changing)) {
-		shard.Destination = nil
-		p.emitChange(shard, 0, node.ID)
+	for _, learner := range descriptor.ListLearners() {
+		hasTimedOut := shard.HasMoveTimedOut && learner == descriptor.FindNewestLearner()
+		if hasTimedOut || !p.canKeepLearner(p.getNode(learner.Node()), learner) || p.delaysRepair(shard, learner) {
+			shard.Destination = nil
+			p.emitChange(shard, 0, learner.Node())
+			return
+		}
+	}
+	// The second copy takes the place of the first in the limits, which could otherwise fill up with first learners.
+	if descriptor.AwaitsSecondLearner() && shard.HasLearnerSnapshot {
+		if target := p.selectTarget(shard, &nodeLoad{}, acceptAnyZone); target != nil {
+			p.addLearner(shard, &nodeLoad{}, target)
+		}
 	}
 }
 
@@ -92,7 +101,7 @@ func (p *planner) hasSpareNode(zone string, descriptor *wire.Descriptor) bool {
 
 func (p *planner) addMissingVoter(shard *ShardView) {
 	voterCount, factor := len(shard.Descriptor.Replicas), GetReplicationFactor(shard.Descriptor.ID(), p.usableNodeCount)
-	if voterCount < factor && (voterCount != 3 || p.canReachVoterCount(shard.Descriptor, factor)) {
+	if voterCount < factor && (!shard.Descriptor.GrowsByTwo() || p.canReachVoterCount(shard.Descriptor, voterCount+2)) {
 		p.moveReplica(shard, &nodeLoad{}, acceptAnyZone)
 	}
 }
@@ -132,10 +141,14 @@ func (p *planner) moveReplica(shard *ShardView, source *nodeLoad, accepts zoneFi
 	if target == nil || target.State == NodeStarting || target.moveCount >= maxNodeMoves {
 		return false
 	}
+	p.addLearner(shard, source, target)
+	return true
+}
+
+func (p *planner) addLearner(shard *ShardView, source, target *nodeLoad) {
 	shard.Destination = nil
 	p.reassign(shard, replaceMember(shard.members, source, target))
 	p.emitChange(shard, target.ID, source.ID)
-	return true
 }
 
 // selectTarget prefers the zone with the fewest voters, then the zone of source, then the node with the lowest cost.

@@ -54,6 +54,9 @@ func (p *planner) keepsZoneSpread(descriptor *wire.Descriptor, add, remove keysp
 	before, after := p.countZoneVoters(descriptor, 0), p.countZoneVoters(descriptor, remove)
 	if add != 0 {
 		after[p.getNode(add).Zone]++
+		if descriptor.AwaitsSecondLearner() {
+			after[p.getNode(descriptor.FindNewestLearner().Node()).Zone]++
+		}
 	}
 	if len(after) < minTolerantZones {
 		return len(after) >= len(before)
@@ -61,7 +64,7 @@ func (p *planner) keepsZoneSpread(descriptor *wire.Descriptor, add, remove keysp
 	return after.getLargest() <= max(maxZoneVoters, before.getLargest())
 }
 
-// canReachVoterCount reports whether enough nodes accept a replica now. A catalog that stopped at four voters would have half of them in one zone.
+// canReachVoterCount reports whether enough nodes accept a replica now.
 func (p *planner) canReachVoterCount(descriptor *wire.Descriptor, voterCount int) bool {
 	zones := p.countZoneVoters(descriptor, 0)
 	for _, zone := range p.zones {

@@ -15,6 +15,7 @@ type descriptorChanger struct {
 	member        *consensus.Member
 	leader        *leadership
 	quorumHistory quorumHistory
+	lagProbe      lagProbe
 	mergeWait     mergeWait
 }
 

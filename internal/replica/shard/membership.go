@@ -2,7 +2,9 @@ package shard
 
 import (
 	"slices"
+	"time"
 
+	"github.com/driftproof/driftproof/internal/base/clusterversion"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -16,6 +18,18 @@ import (
 //  3. Leaving the joint configuration makes them VOTER and DEPARTING.
 //  4. The departing replica is removed. Removing it in step 3 would let it
 //     destroy itself while voters that have not learned of that commit still need its vote.
+//
+// A shard that wire.Descriptor.GrowsByTwo takes step 1 twice, and makes both learners INCOMING in step 2.
+
+// maxPromotionDelay, plus a round trip, is how long after an entry's application a learner may sync it and still become a voter.
+// A limit in entries would never admit a distant learner of a busy shard.
+const maxPromotionDelay = 250 * time.Millisecond
+
+// lagProbe is an applied index that the learners must reach by a deadline.
+type lagProbe struct {
+	generation, index uint64
+	deadline          time.Duration
+}
 
 func removeMember(descriptor *wire.Descriptor, member *wire.Replica) {
 	descriptor.Replicas = slices.DeleteFunc(descriptor.Replicas, func(other *wire.Replica) bool { return other == member })
@@ -38,7 +52,7 @@ func (r *descriptorChanger) planMembershipChange(request *wire.Request) (next *w
 		return nil, "neither add_node_id nor remove_node_id is set"
 	case added == 0 && !removed.IsVoter():
 		removeMember(next, removed)
-	case slices.ContainsFunc(next.Replicas, func(member *wire.Replica) bool { return !member.IsVoter() }):
+	case !next.IsStable() && (removed != nil || !r.awaitsSecondLearner()):
 		return nil, "another change is in progress"
 	case added == 0:
 		removed.Role = wire.Role_ROLE_OUTGOING
@@ -57,6 +71,23 @@ func (r *descriptorChanger) planMembershipChange(request *wire.Request) (next *w
 	return next, ""
 }
 
+func (r *descriptorChanger) awaitsSecondLearner() bool {
+	return r.state.Shard.AwaitsSecondLearner() && r.config.VersionGate.IsActive(clusterversion.Guarded)
+}
+
+// haveLearnersCaughtUp reports whether all learners are close to the applied index, or have passed a probe.
+func (r *descriptorChanger) haveLearnersCaughtUp() bool {
+	shard, probe, appliedIndex := r.state.Shard, &r.lagProbe, r.state.AppliedIndex
+	lagging := slices.DeleteFunc(shard.ListLearners(), r.leader.HasCaughtUp)
+	if probe.generation != shard.Generation || r.now() > probe.deadline {
+		*probe = lagProbe{generation: shard.Generation, index: appliedIndex, deadline: r.now() + maxPromotionDelay + r.host.Conditions().Peers.RoundTrip}
+	}
+	return !slices.ContainsFunc(lagging, func(learner *wire.Replica) bool {
+		lag, isKnown := r.leader.MeasureLag(learner)
+		return !isKnown || appliedIndex-lag < probe.index
+	})
+}
+
 // continueMembershipChange proposes the next of steps 2 to 4, if one is due.
 func (r *descriptorChanger) continueMembershipChange() {
 	current := r.state.Shard
@@ -69,25 +100,28 @@ func (r *descriptorChanger) continueMembershipChange() {
 	}
 	next := r.cloneForChange()
 	var memberRuns []*wire.ObservedSync
-	learner, departing := next.FindByRole(wire.Role_ROLE_LEARNER), next.FindByRole(wire.Role_ROLE_DEPARTING)
-	switch {
+	switch departing := next.FindByRole(wire.Role_ROLE_DEPARTING); {
 	case next.IsJoint():
-		if incoming := next.FindByRole(wire.Role_ROLE_INCOMING); incoming != nil {
-			incoming.Role = wire.Role_ROLE_VOTER
-		}
-		if outgoing := next.FindByRole(wire.Role_ROLE_OUTGOING); outgoing != nil {
-			outgoing.Role = wire.Role_ROLE_DEPARTING
+		for _, member := range next.Replicas {
+			if member.IsLastingVoter() {
+				member.Role = wire.Role_ROLE_VOTER
+			} else {
+				member.Role = wire.Role_ROLE_DEPARTING
+			}
 		}
 	case departing != nil:
 		removeMember(next, departing)
+	case r.awaitsSecondLearner():
+		return
 	default:
-		replaced := next.FindByNode(keyspace.NodeID(learner.ReplacesNodeId))
-		if replaced != nil {
-			replaced.Role = wire.Role_ROLE_OUTGOING
+		for _, learner := range next.ListLearners() {
+			if replaced := next.FindByNode(keyspace.NodeID(learner.ReplacesNodeId)); replaced != nil {
+				replaced.Role = wire.Role_ROLE_OUTGOING
+			}
+			learner.Role, learner.ReplacesNodeId = wire.Role_ROLE_INCOMING, 0
 		}
-		learner.Role, learner.ReplacesNodeId = wire.Role_ROLE_INCOMING, 0
 		r.observeDisks() // A slow learner may catch up only while the others stall.
-		if !r.leader.HasCaughtUp(learner) || !r.keepsQuorum(next) {
+		if !r.haveLearnersCaughtUp() || !r.keepsQuorum(next) {
 			return
 		}
 		memberRuns = r.leader.ListMemberRuns()

@@ -26,7 +26,7 @@ type Status struct {
 	SafePointVersion uint64
 	View             *View
 	heldFences       *[]*wire.Fence
-	// HasLearnerSnapshot is set on a leader whose learner has its snapshot. That learner lacks LearnerLag applied entries.
+	// HasLearnerSnapshot is set on a leader whose newest learner has its snapshot. That learner lacks LearnerLag applied entries.
 	HasLearnerSnapshot bool
 	LearnerLag         uint64
 	// HasGarbage is set if a higher watermark would free something.
@@ -53,7 +53,7 @@ func (r *Replica) makeStatus() Status {
 		HasCommitted: consensus.HasAppliedEntry(r.state), Watermark: hlc.Timestamp(r.state.Watermark), View: r.view,
 		HasGarbage: hlc.Timestamp(r.state.Watermark) < r.garbageUntil, ImplicitWatermarkAt: r.cleanup.nextAt + implicitDelay,
 	}
-	if learner := r.state.Shard.FindByRole(wire.Role_ROLE_LEARNER); learner != nil && r.leader != nil {
+	if learner := r.state.Shard.FindNewestLearner(); learner != nil && r.leader != nil {
 		status.LearnerLag, status.HasLearnerSnapshot = r.leader.MeasureLag(learner)
 	}
 	return status

@@ -43,6 +43,8 @@ type Config struct {
 	NodeCount, ZoneCount, ShardCount, WorkerCount int
 	Retention, GCInterval, RepairDelay            time.Duration
 	Placement                                     placement.Policy
+	// StartsWithOneNode initializes the cluster on the first node alone. The script starts the others.
+	StartsWithOneNode bool
 	// ZoneSizes, if set, replaces NodeCount and ZoneCount, and fills one zone after the other.
 	ZoneSizes []int
 	// MinLease defaults to lease.Period, so that a script knows when an epoch ends.
@@ -188,18 +190,30 @@ func (c *Cluster) drawError(limit time.Duration) time.Duration {
 }
 
 func (c *Cluster) initialize() {
-	for _, node := range c.Nodes {
+	founders, addresses := c.Nodes, c.addresses
+	if c.config.StartsWithOneNode {
+		founders, c.addresses = founders[:1], addresses[:1]
+	}
+	for _, node := range founders {
 		node.Start()
 	}
 	first := c.Nodes[0].instance
 	c.WaitUntil("the first node has opened its data directory", func() bool { return first.core != nil })
 	first.Go(func() {
-		request := &wire.InitRequest{ShardCount: uint32(c.config.ShardCount), NodeCount: uint32(len(c.Nodes))}
+		request := &wire.InitRequest{ShardCount: uint32(c.config.ShardCount), NodeCount: uint32(len(founders))}
 		if _, err := first.core.Membership().Init(first.ctx, request); err != nil {
 			c.Errorf("init: %v", err)
 		}
 	})
-	c.WaitUntilSettled()
+	if c.config.StartsWithOneNode {
+		c.WaitUntil("every shard serves", func() bool { return len(c.ListRoutes()) > c.config.ShardCount })
+		// The first step of a growth is a restart with the other nodes' addresses.
+		c.addresses = addresses
+		founders[0].Kill()
+		founders[0].Start()
+	} else {
+		c.WaitUntilSettled()
+	}
 	c.Go(c.monitorReplicas)
 }
 
