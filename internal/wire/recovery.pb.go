@@ -111,8 +111,10 @@ type Declaration struct {
 	LostNodeIds []uint64 `protobuf:"varint,2,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`
 	// The node that runs the rebuild of which it is a part, or 0.
 	RebuildingNodeId uint64 `protobuf:"varint,3,opt,name=rebuilding_node_id,json=rebuildingNodeId,proto3" json:"rebuilding_node_id,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set once its last check has passed, from cluster version 5: the nodes other than the coordinator that have reserved it.
+	ApproverIds   []uint64 `protobuf:"varint,4,rep,packed,name=approver_ids,json=approverIds,proto3" json:"approver_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Declaration) Reset() {
@@ -166,6 +168,13 @@ func (x *Declaration) GetRebuildingNodeId() uint64 {
 	return 0
 }
 
+func (x *Declaration) GetApproverIds() []uint64 {
+	if x != nil {
+		return x.ApproverIds
+	}
+	return nil
+}
+
 // Reservations is a node's durable record of the declarations that are reserved on it.
 type Reservations struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -216,7 +225,8 @@ type InspectionRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The node records these as lost before it answers.
 	LostNodeIds []uint64 `protobuf:"varint,2,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`
-	// The node lists this in its answers until it is released, or has expired.
+	// The node lists this in its answers until it is released, or has expired. With approver_ids,
+	// it replaces the reservation of its ID if the node still has that, and does not expire.
 	Reservation *Declaration `protobuf:"bytes,4,opt,name=reservation,proto3" json:"reservation,omitempty"`
 	// The Declaration.id to release, or 0.
 	ReleasedId uint64 `protobuf:"fixed64,5,opt,name=released_id,json=releasedId,proto3" json:"released_id,omitempty"`
@@ -427,11 +437,12 @@ const file_internal_wire_recovery_proto_rawDesc = "" +
 	"\rlost_node_ids\x18\x02 \x03(\x04R\vlostNodeIds\x12*\n" +
 	"\x11inactive_node_ids\x18\x03 \x03(\x04R\x0finactiveNodeIds\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12#\n" +
-	"\rnode_sequence\x18\x05 \x01(\x04R\fnodeSequence\"o\n" +
+	"\rnode_sequence\x18\x05 \x01(\x04R\fnodeSequence\"\x92\x01\n" +
 	"\vDeclaration\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\"\n" +
 	"\rlost_node_ids\x18\x02 \x03(\x04R\vlostNodeIds\x12,\n" +
-	"\x12rebuilding_node_id\x18\x03 \x01(\x04R\x10rebuildingNodeId\"W\n" +
+	"\x12rebuilding_node_id\x18\x03 \x01(\x04R\x10rebuildingNodeId\x12!\n" +
+	"\fapprover_ids\x18\x04 \x03(\x04R\vapproverIds\"W\n" +
 	"\fReservations\x12G\n" +
 	"\fdeclarations\x18\x01 \x03(\v2#.driftproof.internal.v1.DeclarationR\fdeclarations\"\xea\x01\n" +
 	"\x11InspectionRequest\x12\"\n" +

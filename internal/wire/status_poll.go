@@ -11,6 +11,15 @@ func (r *NodeReport) ListDeclaredIDs() []uint64 {
 	return ids
 }
 
+// ListDescriptors returns the descriptors of all replicas in a node's answer to an inspection.
+func (r *NodeReport) ListDescriptors() []*Descriptor {
+	descriptors := slices.Clone(r.Unconfirmed)
+	for _, served := range r.Serving {
+		descriptors = append(descriptors, served.GetRoute().GetShard())
+	}
+	return descriptors
+}
+
 // HeldDescriptors holds the descriptors of the replicas that each node has, by node ID.
 type HeldDescriptors map[uint64][]*Descriptor
 

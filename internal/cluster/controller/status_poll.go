@@ -37,11 +37,7 @@ func NewStatusPoll(clusterID string, nodes []*wire.Node, reports []*wire.NodeRep
 			for _, descriptor := range report.Unconfirmed {
 				c.mergeDescriptor(descriptor, now)
 			}
-			held := slices.Clone(report.Unconfirmed)
-			for _, served := range report.Serving {
-				held = append(held, served.GetRoute().GetShard())
-			}
-			loss.held[nodes[index].Id] = held
+			loss.held[nodes[index].Id] = report.ListDescriptors()
 		}
 	}
 	loss.hasGaps, c.lossState = c.shards.countGaps() > 0, loss

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/cluster/reporting"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -34,8 +35,10 @@ func (c *cluster) listRecoveryWaits(now time.Time) (waits []*wire.RecoveryWait) 
 		}
 		switch blocker := findBlocker(keyspace.NodeID(id)); {
 		case isSoleVoter[id]:
-			wait.Remedy = "It is their only replica, so it waits for the other node or every --join address, and logs those that are silent. " +
+			wait.Remedy = "It is their only voter, so it waits for the other nodes or every --join address, and logs those that are silent. " +
 				"If this is its newest disk, restart it once without --join"
+		case entry.isLive(now) && entry.getStallDuration() >= reporting.LogStallTimeout:
+			wait.Remedy = "It is running, but its disk hangs. Restore that disk, or stop the node and declare it lost"
 		case entry.isLive(now):
 			wait.Remedy = "It is running. Check the network between it and the other replicas"
 		case blocker != "":

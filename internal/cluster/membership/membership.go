@@ -91,7 +91,7 @@ type Manager struct {
 	absenceChanged notifier
 	// isStandalone is set if ownAddresses contains every seed.
 	isStandalone atomic.Bool
-	// isConfirmedUnreplicated is set permanently by ConfirmUnreplicated.
+	// isConfirmedUnreplicated is set permanently by ConfirmUnreplicated or ConfirmByAllNodes.
 	isConfirmedUnreplicated atomic.Bool
 	// moveQueued is notified after a change of pendingMoves or pendingRefusal.
 	moveQueued notifier

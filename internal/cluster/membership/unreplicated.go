@@ -6,6 +6,7 @@ package membership
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -37,8 +38,8 @@ func (m *Manager) addOwnAddress(address string) {
 	m.isStandalone.Store(!slices.ContainsFunc(m.config.Seeds, func(seed string) bool { return !m.ownAddresses.contains(seed) }))
 }
 
-// IsUnreplicated reports whether the cluster was too small for a second voter when this process started. Only then may
-// a sole voter trust its disk. It takes no lock.
+// IsUnreplicated reports whether the node's sole voters had no second voter when this process started, because the cluster
+// was too small or by ConfirmByAllNodes. Only then may they trust the disk. It takes no lock.
 func (m *Manager) IsUnreplicated() bool { return m.IsStandalone() || m.isConfirmedUnreplicated.Load() }
 
 // ProbeReplicated reports whether the cluster has enough nodes for a second voter. It may run a round of exchanges,
@@ -86,6 +87,36 @@ func (m *Manager) ConfirmUnreplicated(ctx context.Context, runs []*wire.Run) err
 		}
 	}
 	return nil
+}
+
+// ConfirmByAllNodes is for the sole voters of a cluster that is large enough for more, as during its growth or after a rebuild. It makes
+// IsUnreplicated true if all other nodes answer, none has observed a sync that runs lacks, and check accepts them.
+func (m *Manager) ConfirmByAllNodes(ctx context.Context, runs []*wire.Run, check func([]*wire.Node) error) error {
+	identity, nodes := m.config.Storage.Identity(), m.listActivePeers()
+	if len(nodes) == 0 {
+		m.RequestRefresh()
+		return errors.New("no other node is known to be a member")
+	}
+	var failures []error
+	for _, answer := range m.exchangeWith(ctx, collectAddresses(nodes)) {
+		switch peer := answer.announcement; {
+		case answer.err != nil || peer.ClusterId != identity.ClusterId || !m.mergeAnnouncement(identity.ClusterId, peer) || peer.PeerRecord == nil:
+			failures = append(failures, fmt.Errorf("no member answers at %s", answer.address))
+		case isOutdated(identity.NodeId, &wire.PeerRecord{Runs: runs}, peer.PeerRecord):
+			failures = append(failures, fmt.Errorf("node %d has observed a sync that this disk lacks", peer.Sender.Id))
+		}
+	}
+	if !slices.EqualFunc(nodes, m.listActivePeers(), func(asked, known *wire.Node) bool { return asked.Id == known.Id }) {
+		failures = append(failures, errors.New("the answers name further nodes"))
+	}
+	err := errors.Join(failures...)
+	if err == nil {
+		err = check(nodes)
+	}
+	if err == nil {
+		m.isConfirmedUnreplicated.Store(true)
+	}
+	return err
 }
 
 // evaluateSizeAnswers learns the nodes in answers, and returns the addresses that may know of further ones. The answer of the

@@ -1,8 +1,8 @@
 package core
 
-// A declaration of lost nodes has three rounds (S3). The first finds the silent nodes. The second reserves the declaration
-// on those that answer, and repeats the checks. The third announces it. Two declarations that both need a majority
-// of one shard meet on some node in their second rounds, and the later one does not count the earlier one's nodes.
+// A declaration of lost nodes has four rounds (S3). The first finds the silent nodes. The second reserves the declaration on those that
+// answer, and repeats the checks. The third approves it (approval.go), and the fourth announces it. Two declarations that both
+// need a majority of one shard meet on some node in their second rounds, and the later one does not count the earlier one's nodes.
 
 import (
 	"context"
@@ -34,11 +34,15 @@ func (t *declarationTable) update(request *wire.InspectionRequest, now time.Time
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.reservations = slices.DeleteFunc(t.reservations, func(other reservation) bool {
-		id := other.declaration.Id
-		return now.After(other.expiresAt) || id == request.ReleasedId || id == request.Reservation.GetId()
+		return (now.After(other.expiresAt) && !isApproved(other.declaration)) || other.declaration.Id == request.ReleasedId
 	})
-	if request.Reservation != nil {
-		t.reservations = append(t.reservations, reservation{declaration: request.Reservation, expiresAt: now.Add(reservationLifetime)})
+	if requested := request.Reservation; requested != nil {
+		switch index := slices.IndexFunc(t.reservations, func(other reservation) bool { return other.declaration.Id == requested.Id }); {
+		case index < 0 && !isApproved(requested):
+			t.reservations = append(t.reservations, reservation{declaration: requested, expiresAt: now.Add(reservationLifetime)})
+		case index >= 0 && isApproved(requested):
+			t.reservations[index].declaration = requested
+		}
 	}
 	for _, reserved := range t.reservations {
 		declarations = append(declarations, reserved.declaration)
@@ -52,15 +56,21 @@ func (t *declarationTable) restore(stored []*wire.Declaration, self uint64, now 
 		if declaration = declaration.CloneVT(); declaration.RebuildingNodeId == self {
 			declaration.RebuildingNodeId = 0 // The rebuild has ended with that process.
 		}
-		t.update(&wire.InspectionRequest{Reservation: declaration}, now)
+		t.reservations = append(t.reservations, reservation{declaration: declaration, expiresAt: now.Add(reservationLifetime)})
 	}
 }
 
-func isSameDeclaration(first, second *wire.Declaration) bool { return first.Id == second.Id }
+func (n *Node) listReservations() []*wire.Declaration {
+	return n.declarations.update(&wire.InspectionRequest{}, n.config.Runtime.Now())
+}
+
+func isSameDeclaration(first, second *wire.Declaration) bool {
+	return first.Id == second.Id && isApproved(first) == isApproved(second)
+}
 
 // saveReservations stores the reserved declarations if they have changed. One task at a time may call it.
 func (n *Node) saveReservations() error {
-	reserved := n.declarations.update(&wire.InspectionRequest{}, n.config.Runtime.Now())
+	reserved := n.listReservations()
 	if slices.EqualFunc(reserved, n.directory.GetReservations(), isSameDeclaration) {
 		return nil
 	}
@@ -72,10 +82,13 @@ func (n *Node) saveReservations() error {
 
 // isInspectionDurable reports whether a restart would keep the lost IDs, the reservation and the release of request.
 func (n *Node) isInspectionDurable(request *wire.InspectionRequest) bool {
-	isStored := func(id uint64) bool {
-		return slices.ContainsFunc(n.directory.GetReservations(), func(stored *wire.Declaration) bool { return stored.Id == id })
+	selectRequested := func(declarations []*wire.Declaration) []*wire.Declaration {
+		return slices.DeleteFunc(slices.Clone(declarations), func(other *wire.Declaration) bool {
+			return other.Id != request.Reservation.GetId() && other.Id != request.ReleasedId
+		})
 	}
-	return len(n.excludeLostIDs(request.LostNodeIds)) == 0 && (request.Reservation == nil || isStored(request.Reservation.Id)) && !isStored(request.ReleasedId)
+	return len(n.excludeLostIDs(request.LostNodeIds)) == 0 &&
+		slices.EqualFunc(selectRequested(n.listReservations()), selectRequested(n.directory.GetReservations()), isSameDeclaration)
 }
 
 // declaration is the coordinator's state of one attempt.
@@ -109,7 +122,7 @@ func (d *declaration) repeatRound(ctx context.Context, request *wire.InspectionR
 	})
 }
 
-// reserve runs the second round, and then check. After an error nothing is reserved.
+// reserve runs the second round, then check, and then the third round. After an error other than CODE_OUTCOME_UNKNOWN nothing is reserved.
 func (d *declaration) reserve(ctx context.Context, check func() error) error {
 	n, runtime := d.node, d.node.config.Runtime
 	request, startedAt := &wire.InspectionRequest{Reservation: d.Declaration}, runtime.Now()
@@ -125,8 +138,9 @@ func (d *declaration) reserve(ctx context.Context, check func() error) error {
 	}
 	if err != nil {
 		d.repeatRound(ctx, &wire.InspectionRequest{ReleasedId: d.Id})
+		return err
 	}
-	return err
+	return d.approve(ctx)
 }
 
 // checkHeartbeats refuses a node that runs although the coordinator cannot reach it, or has its former address.

@@ -159,9 +159,8 @@ func (c *incarnation) open() (err error) {
 		config.OnStoreOpen(Components{Node: c.id, Engine: c.engine, Log: c.log, Store: c.store, Clock: c.clock})
 	}
 	c.startControl()
-	c.tasks.start(func(ctx context.Context) error {
-		return c.node.membership.ConfirmUnreplicated(ctx, c.store.MakePeerRecord().Runs)
-	})
+	c.tasks.start(c.confirmSoleVoters)
+	c.tasks.start(c.node.completeDeclarations)
 	c.tasks.start(c.maintainDirectory)
 	c.tasks.start(c.deleteServedOrphanedSpans)
 	return nil

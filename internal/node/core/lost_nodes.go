@@ -72,7 +72,7 @@ func (d *declaration) announceLost(ctx context.Context, ids []uint64, cause stri
 		reports[index] = n.inspectNode(ctx, nodes[index], &wire.InspectionRequest{LostNodeIds: ids}, retryPeriod)
 	})
 	for index, report := range reports {
-		if slices.ContainsFunc(ids, func(id uint64) bool { return !slices.Contains(report.GetLostNodeIds(), id) }) {
+		if !containsAll(report.GetLostNodeIds(), ids) {
 			unconfirmed = append(unconfirmed, nodes[index])
 		}
 	}

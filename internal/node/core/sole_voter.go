@@ -9,12 +9,18 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
+	"github.com/driftproof/driftproof/internal/base/task"
 	"github.com/driftproof/driftproof/internal/replica/consensus"
 	"github.com/driftproof/driftproof/internal/replica/lease"
+	"github.com/driftproof/driftproof/internal/replica/store"
 	"github.com/driftproof/driftproof/internal/storage/mvcc"
 	"github.com/driftproof/driftproof/internal/wire"
 )
+
+// The interval between two attempts to confirm the sole voters doubles within these limits.
+const minSoleVoterInterval, maxSoleVoterInterval = 100 * time.Millisecond, 3 * time.Second
 
 // soleVoterRollbackHint ends the error of a node whose rolled-back directory has no other replica.
 const soleVoterRollbackHint = "a node that holds the only voter of a shard cannot be repaired from its peers: " +
@@ -91,4 +97,47 @@ func (c *incarnation) refuseQuarantine(ctx context.Context, cause error) error {
 	}
 	// The result must not wrap cause, which isIdentityLost would match.
 	return cmp.Or(member.CheckOwnAddress(ctx, uint64(c.id)), errors.New(cause.Error()+"; "+soleVoterRollbackHint))
+}
+
+// confirmSoleVoters returns once the node's sole voters may trust the disk, or no replica is unconfirmed.
+func (c *incarnation) confirmSoleVoters(ctx context.Context) error {
+	member, runs := c.node.membership, c.store.MakePeerRecord().Runs
+	if err := member.ConfirmUnreplicated(ctx, runs); err != nil {
+		return err
+	}
+	for backoff := task.NewBackoff(minSoleVoterInterval, maxSoleVoterInterval); !member.IsUnreplicated(); backoff.Double() {
+		unconfirmed := slices.DeleteFunc(c.store.ListReplicas(), func(replica store.ReplicaStatus) bool { return !replica.IsRecovering })
+		if len(unconfirmed) == 0 {
+			return nil
+		}
+		if slices.ContainsFunc(unconfirmed, func(replica store.ReplicaStatus) bool { return slices.Contains(replica.AwaitedNodes, c.id) }) {
+			err := member.ConfirmByAllNodes(ctx, runs, func(nodes []*wire.Node) error { return c.checkNoLaterVoters(ctx, nodes, unconfirmed) })
+			if err != nil && backoff.Get() == maxSoleVoterInterval {
+				c.logger.Warn("after a reboot, a shard's only voter waits for all other nodes; if this is its newest disk, you can restart it once without --join", "cause", err)
+			}
+		}
+		if err := c.node.config.Runtime.Sleep(ctx, backoff.Get()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkNoLaterVoters returns an error unless all of nodes answer, and none knows that a sole voter among replicas has gained or handed over a vote.
+func (c *incarnation) checkNoLaterVoters(ctx context.Context, nodes []*wire.Node, replicas []store.ReplicaStatus) error {
+	replicas = slices.DeleteFunc(replicas, func(replica store.ReplicaStatus) bool { return !c.isSoleVoter(replica.Route.Shard) })
+	for _, node := range nodes {
+		report, err := c.node.fetchInspection(ctx, node.Address, &wire.InspectionRequest{})
+		if err != nil || report.Node.GetId() != node.Id {
+			return errors.Join(fmt.Errorf("node %d at %s has not listed its replicas", node.Id, node.Address), err)
+		}
+		for _, held := range report.ListDescriptors() {
+			if !c.isSoleVoter(held) && slices.ContainsFunc(replicas, func(replica store.ReplicaStatus) bool {
+				return held.Generation > replica.Route.Shard.Generation && held.Span().Overlaps(replica.Route.Shard.Span())
+			}) {
+				return fmt.Errorf("node %d has a later descriptor of shard %d, with other voters", node.Id, held.ShardId)
+			}
+		}
+	}
+	return nil
 }

@@ -57,7 +57,7 @@ func (c *incarnation) handleInspection(encoded *wire.Request) (*wire.NodeReport,
 		return nil, wire.InvalidArgumentf("decoding the inspection: %v", err)
 	}
 	ids := request.LostNodeIds
-	if err := cmp.Or(checkNodeCount(ids), checkNodeCount(request.Reservation.GetLostNodeIds())); err != nil {
+	if err := cmp.Or(checkNodeCount(ids), checkNodeCount(request.Reservation.GetLostNodeIds()), checkNodeCount(request.Reservation.GetApproverIds())); err != nil {
 		return nil, err
 	}
 	runtime := c.node.config.Runtime

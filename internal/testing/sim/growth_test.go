@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/replica/store"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -54,5 +56,41 @@ func TestCatalogGrowsFromThreeVotersToFiveInOneChange(t *testing.T) {
 		c.Sleep(10 * time.Second)
 		descriptor, _ := c.Locate(keyspace.CatalogTenant, "")
 		require.Len(c, listLastingVoters(descriptor), 3, "one zone has half of four voters")
+	})
+}
+
+func TestSoleVoterServesAfterARebootDuringGrowth(t *testing.T) {
+	runScenario(t, Config{StartsWithOneNode: true}, func(c *Cluster) {
+		client := c.NewClient()
+		tenant := client.MustCreateTenant("a")
+		client.MustPut(tenant, "key")
+		for _, node := range c.Nodes {
+			node.DropsSnapshot = func(*wire.Descriptor) bool { return true }
+		}
+		startNodes(c, c.Nodes)
+		c.Sleep(5 * time.Second)
+		c.Nodes[0].CutPower(1)
+		c.Nodes[2].Kill()
+		c.Nodes[0].Start()
+		require.False(c, isWritableWithin(client, tenant, "key", 5*time.Second), "the silent node may have become a voter")
+		c.Nodes[2].Start()
+		require.True(c, isWritableWithin(client, tenant, "key", 10*time.Second))
+	})
+}
+
+func TestCopyFromDuringTheGrowthDoesNotServeAlone(t *testing.T) {
+	runScenario(t, Config{StartsWithOneNode: true}, func(c *Cluster) {
+		client, first := c.NewClient(), c.Nodes[0]
+		tenant := client.MustCreateTenant("a")
+		startNodes(c, c.Nodes)
+		image, id := first.CopyDisk(), first.id
+		c.WaitUntilSettled()
+		client.MustPut(tenant, "key")
+		first.RestoreDisk(image, true)
+		first.Start()
+		c.WaitUntil("the node has a new ID", func() bool {
+			require.False(c, first.id == id && slices.ContainsFunc(first.ListReplicas(), func(replica store.ReplicaStatus) bool { return replica.IsLeader }))
+			return first.id != id
+		})
 	})
 }
