@@ -42,9 +42,7 @@ func (c *cluster) isZoneReturning(zone string, now time.Time) bool {
 // updateInactivity records a change of entry.isInactive, which sends wire.AbsentNodes to every node.
 func (c *cluster) updateInactivity(entry *nodeEntry) {
 	id := keyspace.NodeID(entry.node.Id)
-	// Its decommission says that a silent node need not return, so no clock check should wait for it.
-	isAbandoned := entry.mode == wire.NodeMode_NODE_MODE_DECOMMISSIONED && entry.silentFor > 0 && c.replicaCounts[id] == 0
-	if isInactive := entry.isRetired || isAbandoned || (entry.silentFor >= c.repairDelay && c.replicaCounts[id] == 0); isInactive != entry.isInactive {
+	if isInactive := entry.isRetired || (entry.silentFor >= c.repairDelay && c.replicaCounts[id] == 0); isInactive != entry.isInactive {
 		entry.isInactive = isInactive
 		c.feed.nodeChanges.record(id)
 		entry.inactivitySequence = c.feed.nodeChanges.sequence

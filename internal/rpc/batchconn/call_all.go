@@ -36,7 +36,7 @@ func (p *Pool) CallAll(ctx context.Context, gets []router.AddressedRequest, fini
 		select {
 		case result := <-results:
 			if calls[result.index].isFinished = true; result.err != nil {
-				result.response, result.err = convertCallError(result.err)
+				result.response, result.err = p.resolveCallError(result.err)
 			}
 			finish(result.index, result.response, result.err)
 		case <-ctx.Done():

@@ -93,7 +93,7 @@ func (p *Pool) Call(ctx context.Context, address string, request *wire.Request) 
 		response, err = target.call(ctx, request)
 	}
 	if err != nil {
-		return convertCallError(err)
+		return p.resolveCallError(err)
 	}
 	return response, nil
 }

@@ -26,6 +26,15 @@ func attachHeaders(ctx context.Context, config Config) context.Context {
 	return ctx
 }
 
+// resolveCallError leaves the refusal of a node's own certificate an error, like any failed connection. It says nothing about the
+// credentials of the request's sender, and another node may pass the request on.
+func (p *Pool) resolveCallError(err error) (*wire.Response, error) {
+	if p.config.Local != nil {
+		return nil, err
+	}
+	return convertCallError(err)
+}
+
 // convertCallError turns a refusal of the credentials into a response, because no retry can cure it.
 func convertCallError(err error) (*wire.Response, error) {
 	var refusal interface{ GRPCStatus() *status.Status }

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/driftproof/driftproof/internal/kvclient/router"
 	"github.com/driftproof/driftproof/internal/rpc/framing"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -83,4 +84,15 @@ func TestRedialRateAfterHandshakeFailures(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRefusalOfANodesCertificateIsNoResponse(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool := NewPool(Config{Local: echoValues, Dialer: framing.Dialer{Connect: func(context.Context, string) (net.Conn, error) {
+			return nil, status.Error(codes.Unauthenticated, "the request has no token")
+		}}})
+		defer pool.Close()
+		_, err := pool.Call(t.Context(), "node", newPut(nil))
+		require.ErrorIs(t, err, router.ErrNotSent)
+	})
 }

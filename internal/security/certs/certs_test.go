@@ -66,3 +66,21 @@ func TestNodeDialsOnlyNodes(t *testing.T) {
 		}
 	}
 }
+
+func TestRenewalKeepsABundleThatHasItsCA(t *testing.T) {
+	oldCA, newCA, unrelatedCA, directory := t.TempDir(), t.TempDir(), t.TempDir(), t.TempDir()
+	readBundle := func(directory string) []byte {
+		bundle, err := os.ReadFile(filepath.Join(directory, CAFile))
+		require.NoError(t, err)
+		return bundle
+	}
+	for _, caDirectory := range []string{oldCA, newCA, unrelatedCA} {
+		require.NoError(t, CreateCA(caDirectory, time.Hour))
+	}
+	both := append(readBundle(oldCA), readBundle(newCA)...)
+	require.NoError(t, os.WriteFile(filepath.Join(directory, CAFile), both, 0o600))
+	require.NoError(t, CreateNode(newCA, directory, []string{"node.test"}, time.Hour))
+	require.Equal(t, both, readBundle(directory))
+	require.NoError(t, CreateNode(unrelatedCA, directory, []string{"node.test"}, time.Hour))
+	require.Equal(t, readBundle(unrelatedCA), readBundle(directory))
+}

@@ -63,7 +63,7 @@ func CreateCA(directory string, lifetime time.Duration) error {
 }
 
 // CreateNode writes a node's certificate directory for hosts, which are DNS names or IP addresses.
-// It replaces an earlier certificate. The new one expires with the CA at the latest.
+// It replaces an earlier certificate, and a CAFile that lacks the CA. The new one expires with the CA at the latest.
 func CreateNode(caDirectory, directory string, hosts []string, lifetime time.Duration) error {
 	template := &x509.Certificate{
 		Subject:     pkix.Name{CommonName: NodeCommonName},
@@ -100,7 +100,25 @@ func CreateNode(caDirectory, directory string, hosts []string, lifetime time.Dur
 	if err := writeKeyPair(directory, NodeFile, NodeKeyFile, template, &authority); err != nil {
 		return err
 	}
+	// During the replacement of a CA, the node must keep trusting the peers that have the other one.
+	if existing, err := ReadTextFile(filepath.Join(directory, CAFile)); err == nil && includesCertificates(existing, trusted) {
+		return nil
+	}
 	return replaceFile(filepath.Join(directory, CAFile), trusted, 0o644)
+}
+
+// includesCertificates reports whether bundle has each PEM block of required.
+func includesCertificates(bundle, required []byte) bool {
+	isIncluded := map[string]bool{}
+	for block, rest := pem.Decode(bundle); block != nil; block, rest = pem.Decode(rest) {
+		isIncluded[string(block.Bytes)] = true
+	}
+	for block, rest := pem.Decode(required); block != nil; block, rest = pem.Decode(rest) {
+		if !isIncluded[string(block.Bytes)] {
+			return false
+		}
+	}
+	return true
 }
 
 // writeKeyPair signs template for a new key. The certificate is self-signed if authority is nil.
