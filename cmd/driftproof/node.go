@@ -85,11 +85,14 @@ func newNodeCommand() *cobra.Command {
 	return command
 }
 
-func createLogger(output io.Writer, format, levelName string, level *slog.LevelVar) (*slog.Logger, error) {
+func createLogger(output io.Writer, format, levelName string, level *slog.LevelVar) (logger *slog.Logger, err error) {
 	if err := level.UnmarshalText([]byte(levelName)); err != nil {
 		return nil, fmt.Errorf("--log-level %.64q is not debug, info, warn or error", levelName)
 	}
 	options := &slog.HandlerOptions{Level: level}
+	output = &logWriter{output: output, reportDrops: func(recordCount int) {
+		logger.Error("dropped log records while standard error was blocked", "record_count", recordCount)
+	}}
 	switch format {
 	case "json":
 		return slog.New(slog.NewJSONHandler(output, options)), nil
