@@ -32,10 +32,12 @@ type AbsentNodes struct {
 	// The controller has retired these, or found them dead and moved all their replicas. Some may return.
 	InactiveNodeIds []uint64 `protobuf:"varint,3,rep,packed,name=inactive_node_ids,json=inactiveNodeIds,proto3" json:"inactive_node_ids,omitempty"`
 	// The DirectoryVersion of inactive_node_ids. 0 from a build below cluster version 3.
-	Epoch         uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	NodeSequence  uint64 `protobuf:"varint,5,opt,name=node_sequence,json=nodeSequence,proto3" json:"node_sequence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Epoch        uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	NodeSequence uint64 `protobuf:"varint,5,opt,name=node_sequence,json=nodeSequence,proto3" json:"node_sequence,omitempty"`
+	// These are being decommissioned, and count in a clock check only while they run. The list has the version of inactive_node_ids.
+	LeavingNodeIds []uint64 `protobuf:"varint,6,rep,packed,name=leaving_node_ids,json=leavingNodeIds,proto3" json:"leaving_node_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AbsentNodes) Reset() {
@@ -101,6 +103,13 @@ func (x *AbsentNodes) GetNodeSequence() uint64 {
 		return x.NodeSequence
 	}
 	return 0
+}
+
+func (x *AbsentNodes) GetLeavingNodeIds() []uint64 {
+	if x != nil {
+		return x.LeavingNodeIds
+	}
+	return nil
 }
 
 // Declaration is one attempt to declare nodes lost, between its last check and its announcement.
@@ -430,14 +439,15 @@ var File_internal_wire_recovery_proto protoreflect.FileDescriptor
 
 const file_internal_wire_recovery_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/wire/recovery.proto\x12\x16driftproof.internal.v1\x1a\x1binternal/wire/rebuild.proto\"\xb7\x01\n" +
+	"\x1cinternal/wire/recovery.proto\x12\x16driftproof.internal.v1\x1a\x1binternal/wire/rebuild.proto\"\xe1\x01\n" +
 	"\vAbsentNodes\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\"\n" +
 	"\rlost_node_ids\x18\x02 \x03(\x04R\vlostNodeIds\x12*\n" +
 	"\x11inactive_node_ids\x18\x03 \x03(\x04R\x0finactiveNodeIds\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12#\n" +
-	"\rnode_sequence\x18\x05 \x01(\x04R\fnodeSequence\"\x92\x01\n" +
+	"\rnode_sequence\x18\x05 \x01(\x04R\fnodeSequence\x12(\n" +
+	"\x10leaving_node_ids\x18\x06 \x03(\x04R\x0eleavingNodeIds\"\x92\x01\n" +
 	"\vDeclaration\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\"\n" +
 	"\rlost_node_ids\x18\x02 \x03(\x04R\vlostNodeIds\x12,\n" +

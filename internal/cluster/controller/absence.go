@@ -68,10 +68,13 @@ func (c *cluster) isRetirementKnown(retired *nodeEntry, now time.Time) bool {
 func (c *cluster) listAbsentNodes() *wire.AbsentNodes {
 	absent := &wire.AbsentNodes{ClusterId: c.id, Epoch: c.feed.epoch, NodeSequence: c.feed.nodeChanges.sequence}
 	for _, entry := range c.nodes {
-		if entry.isLost {
+		switch {
+		case entry.isLost:
 			absent.LostNodeIds = append(absent.LostNodeIds, entry.node.Id)
-		} else if entry.isInactive {
+		case entry.isInactive:
 			absent.InactiveNodeIds = append(absent.InactiveNodeIds, entry.node.Id)
+		case entry.mode == wire.NodeMode_NODE_MODE_DECOMMISSIONED:
+			absent.LeavingNodeIds = append(absent.LeavingNodeIds, entry.node.Id)
 		}
 	}
 	return absent

@@ -159,6 +159,7 @@ func (c *cluster) mergeNode(stored *wire.NodeRecord, now time.Time) {
 	if stored.Version >= entry.version {
 		if entry.mode != stored.Mode {
 			c.busyUntil = now.Add(busyPeriod)
+			c.feed.nodeChanges.record(id) // That sends wire.AbsentNodes.LeavingNodeIds.
 		}
 		entry.mode, entry.version = stored.Mode, stored.Version
 		c.mergeRetirement(entry, stored)

@@ -30,6 +30,15 @@ func (m *Manager) ListActiveNodes() []*wire.Node {
 	})
 }
 
+// ListClockNodes is ListActiveNodes without the nodes that are being decommissioned and are not among livePeerIDs, which is sorted.
+// A dead node and its successor would otherwise both count, and the two nodes that still hold a majority of the shards would be no majority of the nodes.
+func (m *Manager) ListClockNodes(livePeerIDs []uint64) []*wire.Node {
+	self, leavingIDs := m.config.Storage.Identity().NodeId, m.config.Storage.GetAbsentNodes().GetLeavingNodeIds()
+	return slices.DeleteFunc(m.ListActiveNodes(), func(node *wire.Node) bool {
+		return node.Id != self && containsID(leavingIDs, node.Id) && !containsID(livePeerIDs, node.Id)
+	})
+}
+
 func (m *Manager) listActivePeers() []*wire.Node {
 	self := m.config.Storage.Identity().NodeId
 	return slices.DeleteFunc(m.ListActiveNodes(), func(node *wire.Node) bool { return node.Id == self })
@@ -54,7 +63,7 @@ func (m *Manager) LearnAbsentNodes(absent *wire.AbsentNodes) {
 	m.mutex.Lock()
 	// The controller's list holds even if its epoch is lower, as after a rollback of all disks.
 	newest := slices.MaxFunc([]*wire.AbsentNodes{absent, m.inactive}, compareAbsenceVersions)
-	m.inactive = &wire.AbsentNodes{InactiveNodeIds: absent.InactiveNodeIds, Epoch: newest.Epoch, NodeSequence: newest.NodeSequence}
+	m.inactive = &wire.AbsentNodes{InactiveNodeIds: absent.InactiveNodeIds, LeavingNodeIds: absent.LeavingNodeIds, Epoch: newest.Epoch, NodeSequence: newest.NodeSequence}
 	m.mutex.Unlock()
 	m.absenceChanged.notify()
 }
@@ -86,18 +95,19 @@ func compareAbsenceVersions(a, b *wire.AbsentNodes) int {
 	return cmp.Or(cmp.Compare(a.GetEpoch(), b.GetEpoch()), cmp.Compare(a.GetNodeSequence(), b.GetNodeSequence()))
 }
 
-// saveAbsentNodes stores each change of the two sets, until ctx is done or the disk fails.
+// saveAbsentNodes stores each change of the sets, until ctx is done or the disk fails.
 func (m *Manager) saveAbsentNodes(ctx context.Context) error {
 	for storage := m.config.Storage; ; {
 		m.mutex.Lock()
 		current := &wire.AbsentNodes{
-			ClusterId: storage.Identity().ClusterId, LostNodeIds: m.lostIDs,
+			ClusterId: storage.Identity().ClusterId, LostNodeIds: m.lostIDs, LeavingNodeIds: m.inactive.GetLeavingNodeIds(),
 			InactiveNodeIds: m.inactive.GetInactiveNodeIds(), Epoch: m.inactive.GetEpoch(), NodeSequence: m.inactive.GetNodeSequence(),
 		}
 		m.mutex.Unlock()
 		addedIDs := slices.DeleteFunc(slices.Clone(current.LostNodeIds), func(id uint64) bool { return m.IsLost(keyspace.NodeID(id)) })
 		saved := storage.GetAbsentNodes()
-		if len(addedIDs) > 0 || !slices.Equal(current.InactiveNodeIds, saved.GetInactiveNodeIds()) || compareAbsenceVersions(current, saved) != 0 {
+		if len(addedIDs) > 0 || !slices.Equal(current.InactiveNodeIds, saved.GetInactiveNodeIds()) ||
+			!slices.Equal(current.LeavingNodeIds, saved.GetLeavingNodeIds()) || compareAbsenceVersions(current, saved) != 0 {
 			if err := storage.SaveAbsentNodes(current); err != nil {
 				return fmt.Errorf("save the IDs of the absent nodes: %w", err)
 			}

@@ -55,6 +55,8 @@ type incarnation struct {
 
 	restoreWorker *restore.Worker
 
+	// openedStore is store, for the callbacks that its tasks can run before store.Open has returned.
+	openedStore atomic.Pointer[store.Store]
 	// emptyNodeID is a quarantined ID that holds no replica any more, or 0.
 	emptyNodeID    atomic.Uint64
 	directoryCache directoryCache
@@ -115,7 +117,7 @@ func (c *incarnation) open() (err error) {
 	})
 	c.clock = clustertime.New(clustertime.Config{
 		Self: c.id, Source: config.Clock, MaxClockSkew: config.MaxClockSkew, MaxCeilingLead: lease.ComputeMaxCeilingLead(config.MaxClockSkew),
-		ListNodes: c.node.membership.ListActiveNodes, DrawSeed: config.Runtime.Uint64,
+		ListNodes: c.listClockNodes, DrawSeed: config.Runtime.Uint64,
 	})
 	c.coordinator = &transaction.Coordinator{
 		Router: c.node.router, Runtime: config.Runtime, Tasks: c.tasks.group,
@@ -155,6 +157,7 @@ func (c *incarnation) open() (err error) {
 	if err != nil {
 		return err
 	}
+	c.openedStore.Store(c.store)
 	if config.OnStoreOpen != nil {
 		config.OnStoreOpen(Components{Node: c.id, Engine: c.engine, Log: c.log, Store: c.store, Clock: c.clock})
 	}
@@ -164,6 +167,13 @@ func (c *incarnation) open() (err error) {
 	c.tasks.start(c.maintainDirectory)
 	c.tasks.start(c.deleteServedOrphanedSpans)
 	return nil
+}
+
+func (c *incarnation) listClockNodes() []*wire.Node {
+	if opened := c.openedStore.Load(); opened != nil {
+		return c.node.membership.ListClockNodes(opened.ListLivePeerIDs())
+	}
+	return c.node.membership.ListActiveNodes()
 }
 
 // openStorage creates nothing: a store that has lost its files must not pass for a new one.

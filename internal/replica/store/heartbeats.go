@@ -3,6 +3,7 @@ package store
 import (
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/base/hlc"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
@@ -21,6 +22,9 @@ const (
 	heartbeatReply
 )
 
+// diskHangTimeout is the age of a sync from which a node beside working peers counts as down.
+const diskHangTimeout = 3 * time.Second
+
 // heartbeats exchanges the node's heartbeats, which renew ceilings and leases and carry its state.
 type heartbeats struct {
 	store *Store
@@ -28,6 +32,8 @@ type heartbeats struct {
 	renewal *task.Trigger
 	// awaitsCeiling is set while a request is blocked on the ceiling.
 	awaitsCeiling atomic.Bool
+	// isDiskHung is the last result of updateDiskHang.
+	isDiskHung atomic.Bool
 }
 
 func newHeartbeats(store *Store) *heartbeats {
@@ -102,7 +108,7 @@ func (h *heartbeats) makeHeartbeat(to keyspace.NodeID, kind heartbeatKind) *wire
 	s := h.store
 	now := s.config.Clock.Read()
 	// A stalled worker can neither serve nor release its shards. Silence lets the peers elect other leaders.
-	if s.ctx.Err() != nil || slices.ContainsFunc(s.workers, func(w *worker) bool { return w.isStalled(now) }) {
+	if s.ctx.Err() != nil || h.updateDiskHang(now) || slices.ContainsFunc(s.workers, func(w *worker) bool { return w.isStalled(now) }) {
 		return nil
 	}
 	heartbeat := s.peers.MakeHeartbeat(to, now)
@@ -119,4 +125,24 @@ func (h *heartbeats) makeHeartbeat(to keyspace.NodeID, kind heartbeatKind) *wire
 		heartbeat.ExitTokenHash = lease.HashExitToken(s.config.ExitToken)
 	}
 	return heartbeat
+}
+
+// updateDiskHang reports whether the node must stay silent until its present sync ends. It can neither answer a rebooted peer (R5)
+// nor take a snapshot, and only silence makes the peers stop waiting for it (R4). Among stalled disks it stays, and confirms reads.
+func (h *heartbeats) updateDiskHang(now hlc.Reading) bool {
+	s := h.store
+	if s.syncer.getSyncAge(now) < diskHangTimeout {
+		h.isDiskHung.Store(false)
+		return false
+	}
+	nodes, view, fastCount := s.registry.getPeerNodes(), s.peers.GetView(), 0
+	for _, node := range nodes {
+		if peer := view.GetPeer(node); peer.IsAlive() && peer.SyncLatency <= lease.MaxFastSyncLatency {
+			fastCount++
+		}
+	}
+	if 2*fastCount > len(nodes) {
+		h.isDiskHung.Store(true)
+	}
+	return h.isDiskHung.Load()
 }

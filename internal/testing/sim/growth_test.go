@@ -55,7 +55,7 @@ func TestCatalogGrowsFromThreeVotersToFiveInOneChange(t *testing.T) {
 		startNodes(c, late)
 		c.Sleep(10 * time.Second)
 		descriptor, _ := c.Locate(keyspace.CatalogTenant, "")
-		require.Len(c, listLastingVoters(descriptor), 3, "one zone has half of four voters")
+		require.Equal(c, 3, len(descriptor.Replicas)-len(descriptor.ListLearners()), "one zone has half of four voters")
 	})
 }
 

@@ -30,3 +30,23 @@ func TestLeavingNodeReceivesNoReplica(t *testing.T) {
 		leaving.WipeDisk()
 	})
 }
+
+func TestRestartedNodeServesDuringTheDecommissionOfADeadNode(t *testing.T) {
+	runScenario(t, Config{StartsWithOneNode: true, ZoneSizes: []int{1, 1, 2}}, func(c *Cluster) {
+		client, failed, restarted, dead := c.NewClient(), c.Nodes[0], c.Nodes[1], c.Nodes[2]
+		tenant := client.MustCreateTenant("a")
+		startNodes(c, c.Nodes[:3])
+		client.waitUntilReplicated()
+		startNodes(c, c.Nodes)
+		c.Sleep(3 * time.Second)
+		dead.Kill()
+		_, err := client.session.SetNodeMode(t.Context(), dead.id, wire.NodeMode_NODE_MODE_DECOMMISSIONED.Enum())
+		require.NoError(c, err)
+		c.WaitUntil("the dead node has no replica", func() bool { return client.mustGetStatus().Nodes[dead.id-1].ReplicaCount == 0 })
+		failed.Kill()
+		restarted.Kill()
+		restarted.Start()
+		require.True(c, isWritableWithin(client, tenant, "key", 15*time.Second), "two of three voters run")
+		dead.WipeDisk()
+	})
+}
