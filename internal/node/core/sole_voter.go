@@ -125,6 +125,12 @@ func (c *incarnation) confirmSoleVoters(ctx context.Context) error {
 
 // checkNoLaterVoters returns an error unless all of nodes answer, and none knows that a sole voter among replicas has gained or handed over a vote.
 func (c *incarnation) checkNoLaterVoters(ctx context.Context, nodes []*wire.Node, replicas []store.ReplicaStatus) error {
+	for _, replica := range replicas {
+		// Such a shard has had a second voter, so the rollback of this disk is within the promises.
+		if shard := replica.Route.Shard; len(shard.Replicas)-len(shard.ListLearners()) == 2 {
+			return fmt.Errorf("shard %d may have given up its second voter since this disk was current", shard.ShardId)
+		}
+	}
 	replicas = slices.DeleteFunc(replicas, func(replica store.ReplicaStatus) bool { return !c.isSoleVoter(replica.Route.Shard) })
 	for _, node := range nodes {
 		report, err := c.node.fetchInspection(ctx, node.Address, &wire.InspectionRequest{})
