@@ -49,6 +49,9 @@ func (m *rebuildMonitor) excusePermittedLosses(records []*history.Record) []*his
 		if m.mayLoseWrites {
 			records = span.separateTransactions(records)
 		}
+		if m.mayRefuseReads {
+			records = span.removeRefusedTransactions(records)
+		}
 		records = slices.DeleteFunc(records, func(r *history.Record) bool {
 			isAtRisk := m.mayLoseWrites && span.completeUntil < r.Timestamp && r.Timestamp < span.floor
 			switch {
@@ -74,6 +77,17 @@ func (m *rebuildMonitor) excusePermittedLosses(records []*history.Record) []*his
 		})
 	}
 	return records
+}
+
+// removeRefusedTransactions leaves out each transaction that was refused because it had read the span below its floor, with its writes.
+func (s rebuiltSpan) removeRefusedTransactions(records []*history.Record) []*history.Record {
+	isRefused := map[uint64]bool{}
+	for _, r := range records {
+		if r.Kind == history.KindTransaction && r.Code == wire.Code_CODE_BELOW_WATERMARK && r.Returned > s.replacedAt && r.At < s.floor && s.overlapsReads(r) {
+			isRefused[r.BatchID] = true
+		}
+	}
+	return slices.DeleteFunc(records, func(r *history.Record) bool { return isRefused[r.BatchID] && r.Code == wire.Code_CODE_BELOW_WATERMARK })
 }
 
 // separateTransactions replaces each transaction that may have lost a lock or its decision by one for each key group or key,
