@@ -6,7 +6,8 @@
 
 **Cause.** The hung node could not record the rebooted one's run, and so did not answer it. It still sent heartbeats, so no checkpoint had excluded it.
 
-**Fix.** A node whose sync has hung for 3 s sends no heartbeats until it ends, as one with a stalled worker already did. It does so only beside mostly fast peers, because reads continue through a stall of all disks.
+**Fix.** A node whose sync has hung for 3 s sends no heartbeats until it ends, as one with a stalled worker already did. It does so only if each of its shards has a fast majority without it, because reads continue through a stall of a majority.
+A first version asked only that most of its peers were fast, and silenced two stalled followers of one shard.
 The status names the hung disk.
 
 **Rejected.** Excluding a peer that is still alive: the checkpoint's proof needs that no replica is bound to an excluded node.

@@ -9,6 +9,7 @@ import (
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/base/task"
 	"github.com/driftproof/driftproof/internal/replica/lease"
+	"github.com/driftproof/driftproof/internal/replica/shard"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -32,7 +33,7 @@ type heartbeats struct {
 	renewal *task.Trigger
 	// awaitsCeiling is set while a request is blocked on the ceiling.
 	awaitsCeiling atomic.Bool
-	// isDiskHung is the last result of updateDiskHang.
+	// isDiskHung is set by updateDiskHang.
 	isDiskHung atomic.Bool
 }
 
@@ -74,6 +75,7 @@ func (h *heartbeats) retryBlockedCalls() {
 // sendHeartbeats also syncs the log, which persists the peer record and probes the disk.
 func (h *heartbeats) sendHeartbeats(kind heartbeatKind) {
 	s := h.store
+	h.updateDiskHang()
 	nodes, hasSoleVoter := s.registry.updatePeerNodes(s.config.Node)
 	for _, node := range nodes {
 		h.sendHeartbeat(node, kind)
@@ -108,7 +110,7 @@ func (h *heartbeats) makeHeartbeat(to keyspace.NodeID, kind heartbeatKind) *wire
 	s := h.store
 	now := s.config.Clock.Read()
 	// A stalled worker can neither serve nor release its shards. Silence lets the peers elect other leaders.
-	if s.ctx.Err() != nil || h.updateDiskHang(now) || slices.ContainsFunc(s.workers, func(w *worker) bool { return w.isStalled(now) }) {
+	if s.ctx.Err() != nil || h.isDiskHung.Load() || slices.ContainsFunc(s.workers, func(w *worker) bool { return w.isStalled(now) }) {
 		return nil
 	}
 	heartbeat := s.peers.MakeHeartbeat(to, now)
@@ -127,22 +129,15 @@ func (h *heartbeats) makeHeartbeat(to keyspace.NodeID, kind heartbeatKind) *wire
 	return heartbeat
 }
 
-// updateDiskHang reports whether the node must stay silent until its present sync ends. It can neither answer a rebooted peer (R5)
-// nor take a snapshot, and only silence makes the peers stop waiting for it (R4). Among stalled disks it stays, and confirms reads.
-func (h *heartbeats) updateDiskHang(now hlc.Reading) bool {
-	s := h.store
-	if s.syncer.getSyncAge(now) < diskHangTimeout {
-		h.isDiskHung.Store(false)
-		return false
+// updateDiskHang makes the node silent until its present sync ends, once all its shards have a majority with fast disks without it.
+// It can neither answer a rebooted peer (R5) nor take a snapshot, and only silence makes the peers stop waiting for it (R4).
+// A shard that needs the node keeps it, because it still confirms reads.
+func (h *heartbeats) updateDiskHang() {
+	s, view := h.store, h.store.peers.GetView()
+	isFastPeer := func(member *wire.Replica) bool {
+		peer := view.GetPeer(member.Node())
+		return member.Node() != s.config.Node && peer.IsAlive() && peer.SyncLatency <= lease.MaxFastSyncLatency
 	}
-	nodes, view, fastCount := s.registry.getPeerNodes(), s.peers.GetView(), 0
-	for _, node := range nodes {
-		if peer := view.GetPeer(node); peer.IsAlive() && peer.SyncLatency <= lease.MaxFastSyncLatency {
-			fastCount++
-		}
-	}
-	if 2*fastCount > len(nodes) {
-		h.isDiskHung.Store(true)
-	}
-	return h.isDiskHung.Load()
+	needsNode := func(replica *shard.Replica) bool { return !replica.Status().Descriptor.HasQuorum(isFastPeer) }
+	h.isDiskHung.Store(s.syncer.getSyncAge(s.config.Clock.Read()) >= diskHangTimeout && (h.isDiskHung.Load() || !slices.ContainsFunc(s.registry.list(), needsNode)))
 }

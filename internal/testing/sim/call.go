@@ -120,8 +120,11 @@ func (e endpoint) Call(ctx context.Context, address string, request *wire.Reques
 
 // Exchange implements membership.Exchanger.
 func (e endpoint) Exchange(ctx context.Context, address string, request *wire.Announcement) (*wire.Announcement, error) {
-	sent := request.CloneVT()
-	return executeCall(ctx, e, e.cluster.findByAddress(address), 0, func(server *instance, respond func(*wire.Announcement, error)) {
+	sent, target := request.CloneVT(), e.cluster.findByAddress(address)
+	if e.instance != nil && e.instance.node.FailsExchanges {
+		target = nil
+	}
+	return executeCall(ctx, e, target, 0, func(server *instance, respond func(*wire.Announcement, error)) {
 		response, err := server.core.Membership().HandleExchange(sent)
 		respond(response.CloneVT(), err)
 	})

@@ -23,6 +23,8 @@ type Node struct {
 	BlocksEngineCalls func() bool
 	// DropsCalls loses every call to the node, but no frame, as if it accepted no connection.
 	DropsCalls bool
+	// FailsExchanges refuses the exchanges of addresses that the node starts.
+	FailsExchanges bool
 	// SyncDelay is added to each sync outside the engine.
 	SyncDelay time.Duration
 

@@ -77,6 +77,7 @@ func TestRepeatedRebuildReplacesAnOnlyVoterThatHasRebooted(t *testing.T) {
 			node.DropsSnapshot = func(*wire.Descriptor) bool { return true }
 		}
 		first := f.killAndRebuild(f.leader, f.acknowledging)
+		f.lagging.FailsExchanges = true // The voter would otherwise confirm its disk by asking all nodes.
 		f.lagging.CutPower(1)
 		f.lagging.Start()
 		second := f.killAndRebuild(f.leader, f.acknowledging)

@@ -29,6 +29,7 @@ func (c *Cluster) Heal() {
 	c.config.LossRate, c.config.DuplicationRate, c.config.ReorderRate, c.config.CallLossRate = 0, 0, 0, 0
 	for _, node := range c.Nodes {
 		node.DropsSnapshot, node.BlocksEngineCalls, node.SyncDelay, node.DropsCalls = nil, nil, 0, false
+		node.FailsExchanges = false
 		node.StallDisk(0)
 		node.SetDiskFull(false)
 		if node.clock.offset.Abs() > maxOffset {
