@@ -52,7 +52,8 @@ const (
 	Operation_OPERATION_FENCE Operation = 8
 	// Starts a membership change that the leader then completes by itself. With add_node_id it adds a
 	// learner, which becomes a voter in place of remove_node_id (if any) once it has caught up. With
-	// only remove_node_id it removes that learner or voter. generation -> route; or CODE_CONDITION_FAILED.
+	// only remove_node_id it removes that learner or voter. A shard that grows by two voters takes two such requests.
+	// generation -> route; or CODE_CONDITION_FAILED.
 	Operation_OPERATION_CHANGE_REPLICAS Operation = 9
 	// Starts a leadership transfer to the voter on add_node_id.
 	Operation_OPERATION_TRANSFER_LEADER Operation = 10
