@@ -8,7 +8,7 @@ info:
 
     A correct client also does the following:
     - It sends the highest `Driftproof-Timestamp` that it has received, errors included, as `Driftproof-After`.
-    - It gives each write an idempotency key and a `tenant_id`, and repeats it unchanged after `outcome_unknown` or a broken connection.
+    - It gives each write an idempotency key, a `Driftproof-First-Attempt` and a `tenant_id`, and repeats it unchanged after `outcome_unknown` or a broken connection.
     - It changes to another node after `unavailable`.
     - It omits an optional field, and never sends `null`.
 servers:
@@ -48,6 +48,7 @@ paths:
         - {name: ttl, in: query, schema: {$ref: "#/components/schemas/Duration"}}
         - {name: expires_at, in: query, schema: {$ref: "#/components/schemas/InputTimestamp"}}
         - $ref: "#/components/parameters/idempotency_key"
+        - $ref: "#/components/parameters/first_attempt"
         - $ref: "#/components/parameters/if_match"
         - $ref: "#/components/parameters/if_none_match"
       requestBody: {content: {application/octet-stream: {schema: {type: string, format: binary}}}}
@@ -59,6 +60,7 @@ paths:
       summary: Delete a key, which may be absent
       parameters:
         - $ref: "#/components/parameters/idempotency_key"
+        - $ref: "#/components/parameters/first_attempt"
         - $ref: "#/components/parameters/if_match"
         - $ref: "#/components/parameters/if_none_match"
       responses:
@@ -155,11 +157,12 @@ paths:
     post:
       operationId: writeBatch
       summary: Apply up to 1,000 independent writes
-      parameters: &tenant_parameters
+      parameters:
         - $ref: "#/components/parameters/name"
         - $ref: "#/components/parameters/tenant_id"
         - $ref: "#/components/parameters/timeout"
         - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/first_attempt"
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/WriteBatchRequest"}}}}
       responses:
         "200": {description: A timestamp or an error for each write, headers: *session_headers, content: {application/json: {schema: {$ref: "#/components/schemas/WriteBatch"}}}}
@@ -175,6 +178,7 @@ paths:
         - $ref: "#/components/parameters/timeout"
         - $ref: "#/components/parameters/after"
         - $ref: "#/components/parameters/idempotency_key"
+        - $ref: "#/components/parameters/first_attempt"
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/WriteAtomicRequest"}}}}
       responses:
         "200": {$ref: "#/components/responses/Write"}
@@ -193,8 +197,12 @@ paths:
   /v1/tenants/{name}/delete-range:
     post:
       operationId: deleteRange
-      summary: Delete one page of a key range
-      parameters: *tenant_parameters
+      summary: Delete one page of a key range. Without at, the first page deletes nothing
+      parameters: &tenant_parameters
+        - $ref: "#/components/parameters/name"
+        - $ref: "#/components/parameters/tenant_id"
+        - $ref: "#/components/parameters/timeout"
+        - $ref: "#/components/parameters/after"
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/DeleteRangeRequest"}}}}
       responses:
         "200": {description: The progress, headers: *session_headers, content: {application/json: {schema: {$ref: "#/components/schemas/RangeDeletion"}}}}
@@ -238,6 +246,9 @@ paths:
     post:
       operationId: createTenant
       summary: Create a tenant
+      parameters: &attempt_parameters
+        - $ref: "#/components/parameters/idempotency_key"
+        - $ref: "#/components/parameters/first_attempt"
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/CreateTenantRequest"}}}}
       responses:
         "201": {$ref: "#/components/responses/Tenant"}
@@ -264,6 +275,8 @@ paths:
       summary: Delete a tenant, and free its name
       parameters:
         - {name: id, in: query, required: true, description: The tenant's ID, schema: {$ref: "#/components/schemas/ID"}}
+        - $ref: "#/components/parameters/idempotency_key"
+        - $ref: "#/components/parameters/first_attempt"
       responses:
         "200": {description: The deletion, headers: *session_headers, content: {application/json: {schema: {$ref: "#/components/schemas/TenantDeletion"}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -368,18 +381,20 @@ paths:
     put:
       operationId: startBackup
       summary: Start the continuous backup
+      parameters: *attempt_parameters
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/StartBackupRequest"}}}}
       responses: &backup_responses
         "200": {description: The status, content: {application/json: {schema: {$ref: "#/components/schemas/BackupStatus"}}}}
         default: {$ref: "#/components/responses/Error"}
     get: {operationId: getBackupStatus, summary: Return the status of the continuous backup, responses: *backup_responses}
-    delete: {operationId: stopBackup, summary: Stop the continuous backup, responses: *backup_responses}
+    delete: {operationId: stopBackup, summary: Stop the continuous backup, parameters: *attempt_parameters, responses: *backup_responses}
 
   /v1/restores:
     parameters: *cluster_parameters
     post:
       operationId: startRestore
       summary: Start a restore from a continuous backup
+      parameters: *attempt_parameters
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/StartRestoreRequest"}}}}
       responses:
         "202": {$ref: "#/components/responses/Restore"}
@@ -415,6 +430,7 @@ paths:
     patch:
       operationId: setLimits
       summary: Change a tenant's limits
+      parameters: *attempt_parameters
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/SetLimitsRequest"}}}}
       responses: *limits_responses
 
@@ -429,6 +445,7 @@ paths:
     put:
       operationId: setRetention
       summary: Keep a tenant's old versions for longer than the cluster's retention
+      parameters: *attempt_parameters
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/SetRetentionRequest"}}}}
       responses: *retention_responses
 
@@ -591,6 +608,11 @@ components:
     end: {name: end, in: query, description: The exclusive upper bound, schema: {type: string}}
     after: {name: Driftproof-After, in: header, description: The session timestamp, schema: {$ref: "#/components/schemas/InputTimestamp"}}
     idempotency_key: {name: Idempotency-Key, in: header, description: A repeat returns the first result, schema: {type: string}}
+    first_attempt:
+      name: Driftproof-First-Attempt
+      in: header
+      description: The session timestamp from before the first attempt. A request that is too late fails with stale_attempt. in_place, delete_old_versions and the stop of a backup require it
+      schema: {$ref: "#/components/schemas/InputTimestamp"}
     if_match: {name: If-Match, in: header, description: Require the version of this ETag, schema: {type: string}}
     if_none_match: {name: If-None-Match, in: header, description: Require an absent key, schema: {type: string, enum: ["*"]}}
 
@@ -922,6 +944,7 @@ components:
         flush_interval: {$ref: "#/components/schemas/Duration"}
         keep: {$ref: "#/components/schemas/Duration"}
         max_lag: {$ref: "#/components/schemas/Duration"}
+        delete_old_versions: {type: boolean, description: Confirms a shorter keep}
     FailedNode:
       type: object
       description: A node that has not answered, and that the result omits

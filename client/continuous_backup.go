@@ -30,7 +30,8 @@ const (
 )
 
 // StartBackup makes the nodes upload a full backup and then all changes, or changes the durations of the running backup.
-// It fails with ErrConditionFailed if a node cannot use the store, or if a backup to another URL is running.
+// It fails with ErrConditionFailed if a node cannot use the store, if a backup to another URL is running,
+// or if it lowers Keep without DeletesOldVersions.
 func (c *Client) StartBackup(ctx context.Context, config BackupConfig) (BackupStatus, error) {
 	status, err := c.session.StartBackup(ctx, config)
 	return status, wrapError(ctx, err)

@@ -47,6 +47,21 @@ func (c *Client) SetRetention(ctx context.Context, retention time.Duration) erro
 	}))
 }
 
+// RaiseRetention is SetRetention, but fails with ErrConditionFailed if retention is lower than the cluster's.
+func (c *Client) RaiseRetention(ctx context.Context, retention time.Duration) error {
+	// A controller of commit 4d6a9338 ignores KeepsOldVersions.
+	settings, err := c.session.GetSettings(ctx)
+	if err == nil {
+		err = settings.CheckRetentionIsNotLower(retention)
+	}
+	if err == nil {
+		err = c.session.ChangeSettings(ctx, &wire.ChangeSettingsRequest{
+			Change: &wire.ChangeSettingsRequest_RetentionNs{RetentionNs: int64(retention)}, KeepsOldVersions: true,
+		})
+	}
+	return wrapError(ctx, err)
+}
+
 // PauseBalancing stops merges, splits for load, and the moves and leader transfers that even out the nodes, until ResumeBalancing.
 // Repairs, drains, decommissions and splits for size continue, and a move that has begun completes.
 func (c *Client) PauseBalancing(ctx context.Context) error { return c.setBalancingPaused(ctx, true) }

@@ -6,9 +6,6 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-
-	"github.com/driftproof/driftproof/client"
-	"github.com/driftproof/driftproof/internal/cluster/catalog"
 )
 
 func newClusterSetRetentionCommand() *cobra.Command {
@@ -26,12 +23,11 @@ func newClusterSetRetentionCommand() *cobra.Command {
 			return fmt.Errorf("retention %.64q is not a duration such as 90s, 15m or 48h", arguments[0])
 		}
 		return flags.runConnected(command, func(ctx context.Context, cluster *connection) error {
-			if !*isConfirmed {
-				if err := checkRetentionIsNotLower(ctx, cluster.Client, retention); err != nil {
-					return err
-				}
+			setRetention := cluster.RaiseRetention
+			if *isConfirmed {
+				setRetention = cluster.SetRetention
 			}
-			if err := cluster.SetRetention(ctx, retention); err != nil {
+			if err := setRetention(ctx, retention); err != nil {
 				return err
 			}
 			return cluster.printResult(map[string]string{"retention": retention.String()}, table{{fmt.Sprintf("The retention is %v.", retention)}})
@@ -68,14 +64,4 @@ func addBalancingChange(command *cobra.Command, isPaused bool) *cobra.Command {
 		})
 	}
 	return command
-}
-
-// checkRetentionIsNotLower leaves a retention below the valid range to the catalog, whose error names that range.
-func checkRetentionIsNotLower(ctx context.Context, cluster *client.Client, retention time.Duration) error {
-	settings, err := cluster.GetSettings(ctx)
-	if err != nil || retention >= settings.Retention || retention < catalog.MinRetention {
-		return err
-	}
-	return fmt.Errorf("lowering the retention from %v to %v permanently deletes the older versions of all tenants, unless a snapshot holds them; "+
-		"nothing was changed; to confirm, pass --delete-old-versions", settings.Retention, retention)
 }

@@ -18,6 +18,8 @@ type BackupConfig struct {
 	Keep time.Duration
 	// MaxLag is how long cleanup waits for versions that have not been uploaded: an hour by default.
 	MaxLag time.Duration
+	// DeletesOldVersions confirms a shorter Keep, which deletes the older part of the backup permanently. It is false in a status.
+	DeletesOldVersions bool
 }
 
 // BackupState has the names that all interfaces use.
@@ -60,18 +62,18 @@ func DecodeBackupStatus(status *wire.BackupStatus) BackupStatus {
 
 // StartBackup starts the continuous backup, or changes its durations.
 func (s *Session) StartBackup(ctx context.Context, config BackupConfig) (BackupStatus, error) {
-	return s.changeBackup(ctx, &wire.BackupSettings{
+	return s.changeBackup(ctx, &wire.ChangeBackupRequest{DeleteOldVersions: config.DeletesOldVersions, Settings: &wire.BackupSettings{
 		Url: config.URL, FlushIntervalNs: int64(config.FlushInterval), KeepNs: int64(config.Keep), MaxLagNs: int64(config.MaxLag),
-	})
+	}})
 }
 
 // StopBackup also succeeds if no backup is running.
 func (s *Session) StopBackup(ctx context.Context) (BackupStatus, error) {
-	return s.changeBackup(ctx, nil)
+	return s.changeBackup(ctx, &wire.ChangeBackupRequest{})
 }
 
-func (s *Session) changeBackup(ctx context.Context, settings *wire.BackupSettings) (BackupStatus, error) {
-	response, err := s.callController(ctx, &wire.ControlRequest{Operation: &wire.ControlRequest_ChangeBackup{ChangeBackup: &wire.ChangeBackupRequest{Settings: settings}}})
+func (s *Session) changeBackup(ctx context.Context, change *wire.ChangeBackupRequest) (BackupStatus, error) {
+	response, err := s.changeCatalog(ctx, &wire.ControlRequest{Operation: &wire.ControlRequest_ChangeBackup{ChangeBackup: change}})
 	return DecodeBackupStatus(response.GetBackup()), err
 }
 

@@ -22,6 +22,9 @@ type DeleteRangeQuery struct {
 	At OptionalTimestamp
 	// PageToken is as in ScanQuery.
 	PageToken string
+	// MayBeDelayed is set for an API's request, which may arrive after its caller has given up. Without At and PageToken,
+	// the page then deletes nothing, because its fresh timestamp could cover later writes. Only a caller that still waits gets the token.
+	MayBeDelayed bool
 }
 
 // DeletionPage is the result of one page of a range deletion.
@@ -59,11 +62,15 @@ func (t *Tenant) DeleteRangePage(ctx context.Context, query DeleteRangeQuery) (D
 	}
 	ctx, cancel := t.session.db.router.WithDefaultTimeout(ctx)
 	defer cancel()
+	onlySelectsTimestamp, keyLimit := query.MayBeDelayed && at == 0, uint32(deletionPageKeys)
+	if onlySelectsTimestamp {
+		keyLimit = 1
+	}
 	var scanned *wire.Response
 	var tenant keyspace.TenantID
 	if err := t.repeatWhileShed(ctx, func() error {
 		scanned, tenant = t.read(ctx, keys.start, ReadOptions{}, func(ctx context.Context, view readView) *wire.Response {
-			return t.scanForDeletion(ctx, view, keys, at)
+			return t.scanForDeletion(ctx, view, keys, at, keyLimit)
 		})
 		return scanned.Err()
 	}); err != nil {
@@ -74,7 +81,10 @@ func (t *Tenant) DeleteRangePage(ctx context.Context, query DeleteRangeQuery) (D
 	}
 	page := DeletionPage{Timestamp: at}
 	var resumeKey []byte
-	if err := t.repeatWhileShed(ctx, func() (err error) {
+	// safeguard: range-deletion-first-page
+	if onlySelectsTimestamp && len(scanned.Items) > 0 {
+		resumeKey = scanned.Items[0].Key
+	} else if err := t.repeatWhileShed(ctx, func() (err error) {
 		page.DeletedCount, resumeKey, err = t.session.PinTenant(TenantInfo{ID: tenant, Name: t.name}).deleteScanned(ctx, scanned, at)
 		return err
 	}); err != nil {
@@ -98,7 +108,7 @@ func (t *Tenant) repeatWhileShed(ctx context.Context, send func() error) (err er
 
 // scanForDeletion reads above at, so that no write at or below it can follow in the keys that the page covers.
 // If at is 0, the page's timestamp must be fresh in all shards of keys. Otherwise the page asks only the first.
-func (t *Tenant) scanForDeletion(ctx context.Context, view readView, keys keyRange, at hlc.Timestamp) *wire.Response {
+func (t *Tenant) scanForDeletion(ctx context.Context, view readView, keys keyRange, at hlc.Timestamp, keyLimit uint32) *wire.Response {
 	var nextStart []byte
 	if view.after = max(view.after, at); at != 0 && !keys.isEmpty() {
 		if parts := t.session.db.router.SplitByShard(ctx, keyspace.UserSpan(view.tenant, keys.start, keys.end)); len(parts) > 1 {
@@ -106,7 +116,7 @@ func (t *Tenant) scanForDeletion(ctx context.Context, view readView, keys keyRan
 			keys.end = nextStart
 		}
 	}
-	response := t.scanRange(ctx, view, &ScanQuery{IsKeysOnly: true}, keys, deletionPageKeys)
+	response := t.scanRange(ctx, view, &ScanQuery{IsKeysOnly: true}, keys, keyLimit)
 	if len(response.ResumeKey) == 0 {
 		response.ResumeKey = nextStart
 	}

@@ -9,7 +9,11 @@ import (
 
 // SetNodeMode sets a node's mode, unless mode is nil, and returns its progress toward that mode.
 func (s *Session) SetNodeMode(ctx context.Context, node keyspace.NodeID, mode *wire.NodeMode) (*wire.NodeProgress, error) {
-	response, err := s.db.router.Control(ctx, &wire.ControlRequest{
+	send := s.changeCatalog
+	if mode == nil {
+		send = s.db.router.Control
+	}
+	response, err := send(ctx, &wire.ControlRequest{
 		Operation: &wire.ControlRequest_SetNodeMode{SetNodeMode: &wire.SetNodeModeRequest{NodeId: uint64(node), Mode: mode}},
 	})
 	return response.GetNodeProgress(), err

@@ -67,8 +67,7 @@ func decodeRestore(job *wire.RestoreJob) Restore {
 	return restore
 }
 
-func (s *Session) requestRestore(ctx context.Context, request *wire.ControlRequest) (Restore, error) {
-	response, err := s.callController(ctx, request)
+func decodeRestoreResponse(response *wire.ControlResponse, err error) (Restore, error) {
 	if err != nil {
 		return Restore{}, err
 	}
@@ -85,12 +84,12 @@ func MakeRestoreRequest(options RestoreOptions) *wire.ControlRequest {
 
 // StartRestore returns once the cluster has stored the restore, which it then runs by itself.
 func (s *Session) StartRestore(ctx context.Context, options RestoreOptions) (Restore, error) {
-	return s.requestRestore(ctx, MakeRestoreRequest(options))
+	return decodeRestoreResponse(s.changeCatalog(ctx, MakeRestoreRequest(options)))
 }
 
 // CancelRestore asks a running restore to end, and does not wait for that.
 func (s *Session) CancelRestore(ctx context.Context, id uint64) (Restore, error) {
-	return s.requestRestore(ctx, &wire.ControlRequest{Operation: &wire.ControlRequest_CancelRestore{CancelRestore: &wire.CancelRestoreRequest{Id: id}}})
+	return decodeRestoreResponse(s.callController(ctx, &wire.ControlRequest{Operation: &wire.ControlRequest_CancelRestore{CancelRestore: &wire.CancelRestoreRequest{Id: id}}}))
 }
 
 func (s *Session) listRestoreJobs(ctx context.Context) ([]*wire.RestoreJob, error) {

@@ -18,7 +18,7 @@ func (s *Session) readSettings(ctx context.Context) (*wire.ControlResponse, erro
 
 // ChangeSettings commits one change. Each node learns it with its next report.
 func (s *Session) ChangeSettings(ctx context.Context, change *wire.ChangeSettingsRequest) error {
-	_, err := s.callController(ctx, &wire.ControlRequest{Operation: &wire.ControlRequest_ChangeSettings{ChangeSettings: change}})
+	_, err := s.changeCatalog(ctx, &wire.ControlRequest{Operation: &wire.ControlRequest_ChangeSettings{ChangeSettings: change}})
 	return err
 }
 

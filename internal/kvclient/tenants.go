@@ -86,7 +86,7 @@ func (s *Session) CreateGroupedTenant(ctx context.Context, name, delimiter strin
 	if err := cmp.Or(wire.ValidateTenantName(name), err); err != nil {
 		return TenantInfo{}, err
 	}
-	response, err := s.callController(ctx, &wire.ControlRequest{
+	response, err := s.changeCatalog(ctx, &wire.ControlRequest{
 		Operation: &wire.ControlRequest_CreateTenant{CreateTenant: &wire.CreateTenantRequest{Name: name, GroupDelimiter: delimiter, GroupDepth: depth}},
 	})
 	if err != nil {
@@ -156,9 +156,9 @@ func (s *Session) DeleteTenant(ctx context.Context, name string, id keyspace.Ten
 	if id == 0 {
 		return 0, wire.InvalidArgumentf("deleting tenant %q requires its id, which is at least 1", name)
 	}
-	response, err := s.callController(ctx, &wire.ControlRequest{
-		Operation: &wire.ControlRequest_DeleteTenant{DeleteTenant: &wire.DeleteTenantRequest{Id: uint64(id), Name: name}},
-	})
+	request := &wire.ControlRequest{Operation: &wire.ControlRequest_DeleteTenant{DeleteTenant: &wire.DeleteTenantRequest{Id: uint64(id), Name: name}}}
+	request.RequestId = s.makeChangeID(ctx, request)
+	response, err := s.callController(ctx, request)
 	if err != nil {
 		return 0, err
 	}

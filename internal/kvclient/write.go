@@ -184,10 +184,10 @@ func (t *Tenant) finishWrite(response *wire.Response) (hlc.Timestamp, error) {
 	return timestamp, response.Err()
 }
 
-// getRevealedTimestamp returns the timestamp of the write, its failed condition, a fence, or an earlier use of its idempotency key.
+// getRevealedTimestamp returns the timestamp of the write, its failed condition, a fence, an earlier use of its idempotency key, or a stale attempt.
 func getRevealedTimestamp(response *wire.Response) hlc.Timestamp {
 	switch response.Code {
-	case wire.Code_CODE_OK, wire.Code_CODE_CONDITION_FAILED, wire.Code_CODE_TENANT_NOT_FOUND, wire.Code_CODE_INVALID_ARGUMENT:
+	case wire.Code_CODE_OK, wire.Code_CODE_CONDITION_FAILED, wire.Code_CODE_TENANT_NOT_FOUND, wire.Code_CODE_INVALID_ARGUMENT, wire.Code_CODE_STALE_ATTEMPT:
 		return hlc.Timestamp(response.Timestamp)
 	}
 	return 0

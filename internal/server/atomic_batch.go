@@ -23,6 +23,7 @@ func writeAtomic(ctx context.Context, tenant *kvclient.Tenant, items []kvclient.
 }
 
 func (s *grpcService) WriteAtomic(ctx context.Context, request *pb.WriteAtomicRequest) (*pb.WriteResponse, error) {
+	ctx = withAttempt(ctx, request.FirstAttempt, "")
 	items, err := convertGRPCItems(request.Items)
 	if err != nil {
 		return nil, convertToGRPCError(err)

@@ -22,13 +22,24 @@ func parseOptionalDuration(name string, text *string, target *time.Duration) (er
 	return nil
 }
 
-func startBackup(ctx context.Context, session *kvclient.Session, url string, flushInterval, keep, maxLag *string) (kvclient.BackupStatus, error) {
-	config := kvclient.BackupConfig{URL: url}
+func startBackup(ctx context.Context, session *kvclient.Session, config kvclient.BackupConfig, flushInterval, keep, maxLag *string) (kvclient.BackupStatus, error) {
 	if err := cmp.Or(parseOptionalDuration("flush_interval", flushInterval, &config.FlushInterval), parseOptionalDuration("keep", keep, &config.Keep),
 		parseOptionalDuration("max_lag", maxLag, &config.MaxLag)); err != nil {
 		return kvclient.BackupStatus{}, err
 	}
+	if config.DeletesOldVersions {
+		if err := session.RequireFirstAttempt(ctx, "delete_old_versions"); err != nil {
+			return kvclient.BackupStatus{}, err
+		}
+	}
 	return session.StartBackup(ctx, config)
+}
+
+func stopBackup(ctx context.Context, session *kvclient.Session) (kvclient.BackupStatus, error) {
+	if err := session.RequireFirstAttempt(ctx, "stopping the backup"); err != nil {
+		return kvclient.BackupStatus{}, err
+	}
+	return session.StopBackup(ctx)
 }
 
 func makeBackupResponse(status kvclient.BackupStatus, err error) (response, error) {
@@ -37,14 +48,16 @@ func makeBackupResponse(status kvclient.BackupStatus, err error) (response, erro
 
 func decodeStartBackup(in *input) operation {
 	var body struct {
-		URL           string                `json:"url"`
-		FlushInterval optionalField[string] `json:"flush_interval"`
-		Keep          optionalField[string] `json:"keep"`
-		MaxLag        optionalField[string] `json:"max_lag"`
+		URL                string                `json:"url"`
+		FlushInterval      optionalField[string] `json:"flush_interval"`
+		Keep               optionalField[string] `json:"keep"`
+		MaxLag             optionalField[string] `json:"max_lag"`
+		DeletesOldVersions optionalField[bool]   `json:"delete_old_versions"`
 	}
 	in.decodeBody(&body)
+	config := kvclient.BackupConfig{URL: body.URL, DeletesOldVersions: body.DeletesOldVersions.Value}
 	return func(ctx context.Context, session *kvclient.Session) (response, error) {
-		return makeBackupResponse(startBackup(ctx, session, body.URL, body.FlushInterval.getPointer(), body.Keep.getPointer(), body.MaxLag.getPointer()))
+		return makeBackupResponse(startBackup(ctx, session, config, body.FlushInterval.getPointer(), body.Keep.getPointer(), body.MaxLag.getPointer()))
 	}
 }
 
@@ -56,7 +69,7 @@ func decodeGetBackup(*input) operation {
 
 func decodeStopBackup(*input) operation {
 	return func(ctx context.Context, session *kvclient.Session) (response, error) {
-		return makeBackupResponse(session.StopBackup(ctx))
+		return makeBackupResponse(stopBackup(ctx, session))
 	}
 }
 
@@ -73,8 +86,10 @@ func encodeBackupStatus(status kvclient.BackupStatus, err error) (*pb.BackupStat
 }
 
 func (s *grpcService) StartBackup(ctx context.Context, request *pb.StartBackupRequest) (*pb.BackupStatus, error) {
+	ctx = withAttempt(ctx, request.FirstAttempt, request.IdempotencyKey)
 	return serveCall(ctx, s, 0, func(ctx context.Context, session *kvclient.Session) (*pb.BackupStatus, error) {
-		return encodeBackupStatus(startBackup(ctx, session, request.Url, request.FlushInterval, request.Keep, request.MaxLag))
+		config := kvclient.BackupConfig{URL: request.Url, DeletesOldVersions: request.DeleteOldVersions}
+		return encodeBackupStatus(startBackup(ctx, session, config, request.FlushInterval, request.Keep, request.MaxLag))
 	})
 }
 
@@ -84,8 +99,9 @@ func (s *grpcService) GetBackupStatus(ctx context.Context, _ *pb.GetBackupStatus
 	})
 }
 
-func (s *grpcService) StopBackup(ctx context.Context, _ *pb.StopBackupRequest) (*pb.BackupStatus, error) {
+func (s *grpcService) StopBackup(ctx context.Context, request *pb.StopBackupRequest) (*pb.BackupStatus, error) {
+	ctx = withAttempt(ctx, request.FirstAttempt, request.IdempotencyKey)
 	return serveCall(ctx, s, 0, func(ctx context.Context, session *kvclient.Session) (*pb.BackupStatus, error) {
-		return encodeBackupStatus(session.StopBackup(ctx))
+		return encodeBackupStatus(stopBackup(ctx, session))
 	})
 }

@@ -23,6 +23,7 @@ func deleteRange(ctx context.Context, tenant *kvclient.Tenant, query kvclient.De
 	if err := cmp.Or(refuseEmptyBound("prefix", query.Prefix), refuseEmptyBound("start", query.Start), refuseEmptyBound("end", query.End)); err != nil {
 		return kvclient.DeletionPage{}, err
 	}
+	query.MayBeDelayed = true
 	return tenant.DeleteRangePage(ctx, query)
 }
 

@@ -36,6 +36,7 @@ var protocolStatuses = map[wire.Code]protocolStatus{
 	wire.Code_CODE_TENANT_EXISTS:      {http.StatusConflict, codes.AlreadyExists},
 	wire.Code_CODE_CONFLICT:           {http.StatusConflict, codes.Aborted},
 	wire.Code_CODE_CONDITION_FAILED:   {http.StatusPreconditionFailed, codes.FailedPrecondition},
+	wire.Code_CODE_STALE_ATTEMPT:      {http.StatusPreconditionFailed, codes.FailedPrecondition},
 	wire.Code_CODE_BELOW_WATERMARK:    {http.StatusGone, codes.OutOfRange},
 	wire.Code_CODE_HISTORY_CHANGED:    {http.StatusGone, codes.OutOfRange},
 	wire.Code_CODE_OVERLOADED:         {http.StatusTooManyRequests, codes.ResourceExhausted},

@@ -18,6 +18,7 @@ func encodeTenant(info kvclient.TenantInfo) *pb.Tenant {
 }
 
 func (s *grpcService) CreateTenant(ctx context.Context, request *pb.CreateTenantRequest) (*pb.Tenant, error) {
+	ctx = withAttempt(ctx, request.FirstAttempt, request.IdempotencyKey)
 	return serveCall(ctx, s, request.After, func(ctx context.Context, session *kvclient.Session) (*pb.Tenant, error) {
 		info, err := session.CreateGroupedTenant(ctx, request.Name, request.GroupDelimiter, int64(request.GroupDepth))
 		return encodeTenant(info), err
@@ -43,6 +44,7 @@ func (s *grpcService) ListTenants(ctx context.Context, request *pb.ListTenantsRe
 }
 
 func (s *grpcService) DeleteTenant(ctx context.Context, request *pb.DeleteTenantRequest) (*pb.DeleteTenantResponse, error) {
+	ctx = withAttempt(ctx, nil, request.IdempotencyKey)
 	return serveCall(ctx, s, request.After, func(ctx context.Context, session *kvclient.Session) (*pb.DeleteTenantResponse, error) {
 		deletedAt, err := session.DeleteTenant(ctx, request.Name, keyspace.TenantID(request.Id))
 		return &pb.DeleteTenantResponse{DeletedAt: uint64(deletedAt)}, err

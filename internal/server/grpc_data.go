@@ -67,6 +67,7 @@ func (s *grpcService) serveWrite(ctx context.Context, request tenantRequest, aft
 }
 
 func (s *grpcService) Put(ctx context.Context, request *pb.PutRequest) (*pb.WriteResponse, error) {
+	ctx = withAttempt(ctx, request.FirstAttempt, "")
 	if request.Value == nil {
 		return nil, convertToGRPCError(errUnsetValue)
 	}
@@ -81,6 +82,7 @@ func (s *grpcService) Put(ctx context.Context, request *pb.PutRequest) (*pb.Writ
 }
 
 func (s *grpcService) Delete(ctx context.Context, request *pb.DeleteRequest) (*pb.WriteResponse, error) {
+	ctx = withAttempt(ctx, request.FirstAttempt, "")
 	return s.serveWrite(ctx, request, request.After, kvclient.Write{
 		Key: request.Key, IsDelete: true,
 		IfMatch: decodeOptionalTimestamp(request.IfMatch), IfAbsent: request.IfAbsent, IdempotencyKey: request.IdempotencyKey,
@@ -88,6 +90,7 @@ func (s *grpcService) Delete(ctx context.Context, request *pb.DeleteRequest) (*p
 }
 
 func (s *grpcService) WriteBatch(ctx context.Context, request *pb.WriteBatchRequest) (*pb.WriteBatchResponse, error) {
+	ctx = withAttempt(ctx, request.FirstAttempt, "")
 	if err := requireValues(request.Writes); err != nil {
 		return nil, convertToGRPCError(err)
 	}

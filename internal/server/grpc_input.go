@@ -14,7 +14,8 @@ import (
 
 // headerFields pairs each HTTP header, as a metadata key, with the request field that replaces it.
 var headerFields = []struct{ key, field string }{
-	{"driftproof-after", "after"}, {"idempotency-key", "idempotency_key"}, {"if-match", "if_match"}, {"if-none-match", "if_absent"},
+	{"driftproof-after", "after"}, {"driftproof-first-attempt", "first_attempt"},
+	{"idempotency-key", "idempotency_key"}, {"if-match", "if_match"}, {"if-none-match", "if_absent"},
 }
 
 // callHeaders is what a call needs of its metadata. Package metadata would copy or search the whole map for each question.

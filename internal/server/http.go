@@ -164,7 +164,7 @@ func (h *httpHandler) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 }
 
 func (h *httpHandler) serveRoute(request *http.Request, route *route, in *input, memory *callMemory) (response, error) {
-	timeout, after := in.getTimeout(), in.getAfter()
+	timeout, after, attempt := in.getTimeout(), in.getAfter(), in.getAttempt(route)
 	if in.err != nil {
 		return response{}, in.err
 	}
@@ -186,7 +186,7 @@ func (h *httpHandler) serveRoute(request *http.Request, route *route, in *input,
 		return response{}, err
 	}
 	memory.trace.tenant, memory.trace.samplingDuration = in.variables.tenant, in.samplingDuration
-	return runSession(kvclient.WithReservation(request.Context(), memory), h.config, timeout+in.samplingDuration, after,
+	return runSession(kvclient.WithReservation(kvclient.WithAttempt(request.Context(), attempt), memory), h.config, timeout+in.samplingDuration, after,
 		func(ctx context.Context, session *kvclient.Session) (response, error) {
 			result, err := run(ctx, session)
 			result.timestamp = cmp.Or(result.timestamp, getNewTimestamp(session.Timestamp(), after))

@@ -15,23 +15,25 @@ import (
 	"github.com/driftproof/driftproof/internal/base/hlc"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/kvclient"
+	"github.com/driftproof/driftproof/internal/security/auth"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
 const (
-	headerPrefix      = "Driftproof-"
-	timestampHeader   = headerPrefix + "Timestamp"
-	requestIDHeader   = headerPrefix + "Request-Id"
-	afterHeader       = headerPrefix + "After"
-	expiresAtHeader   = headerPrefix + "Expires-At"
-	idempotencyHeader = "Idempotency-Key"
-	ifMatchHeader     = "If-Match"
-	ifNoneMatchHeader = "If-None-Match"
+	headerPrefix       = "Driftproof-"
+	timestampHeader    = headerPrefix + "Timestamp"
+	requestIDHeader    = headerPrefix + "Request-Id"
+	afterHeader        = headerPrefix + "After"
+	firstAttemptHeader = headerPrefix + "First-Attempt"
+	expiresAtHeader    = headerPrefix + "Expires-At"
+	idempotencyHeader  = "Idempotency-Key"
+	ifMatchHeader      = "If-Match"
+	ifNoneMatchHeader  = "If-None-Match"
 )
 
 // restrictedHeaders change what a request means, so a route that does not implement one refuses it.
 var restrictedHeaders = []string{
-	idempotencyHeader, ifMatchHeader, ifNoneMatchHeader, "If-Modified-Since", "If-Unmodified-Since", "If-Range", "Content-Range",
+	firstAttemptHeader, idempotencyHeader, ifMatchHeader, ifNoneMatchHeader, "If-Modified-Since", "If-Unmodified-Since", "If-Range", "Content-Range",
 }
 
 // entityTagPattern captures the version of an ETag. A proxy that compresses a response marks the tag as weak, or appends the coding.
@@ -43,7 +45,7 @@ var emptyValueParameters = []string{"prefix", "start", "end", "page_token", "lim
 // misspelledHeaders maps common variants of the API's request headers to their names.
 var misspelledHeaders = func() map[string]string {
 	names := map[string]string{"If-Absent": ifNoneMatchHeader}
-	for _, name := range []string{afterHeader, idempotencyHeader, ifMatchHeader, ifNoneMatchHeader} {
+	for _, name := range []string{afterHeader, firstAttemptHeader, idempotencyHeader, ifMatchHeader, ifNoneMatchHeader} {
 		for _, variant := range []string{"X-" + name, strings.ReplaceAll(name, "-", "_"), strings.ReplaceAll(name, "-", "")} {
 			names[http.CanonicalHeaderKey(variant)] = name
 		}
@@ -99,7 +101,7 @@ func (in *input) parseQuery(text string, route *route) {
 func (in *input) validateHeaders(route *route) {
 	for name, values := range in.header {
 		switch expected, isMisspelled := misspelledHeaders[name]; {
-		case isMisspelled || (strings.HasPrefix(name, headerPrefix) && name != afterHeader):
+		case isMisspelled || (strings.HasPrefix(name, headerPrefix) && name != afterHeader && name != firstAttemptHeader):
 			in.failf("unknown header %.64q, expected %s", name, cmp.Or(expected, afterHeader))
 		case slices.Contains(restrictedHeaders, name) && !slices.Contains(route.headers, name):
 			in.failf("%s %s does not support the %s header", route.method, route.pattern, name)
@@ -220,6 +222,19 @@ func (in *input) getIdempotencyKey() string {
 		in.failf("header %s is empty", idempotencyHeader)
 	}
 	return key
+}
+
+// getAttempt leaves the idempotency key of a write to its decoder.
+func (in *input) getAttempt(route *route) (attempt kvclient.Attempt) {
+	text, present := in.getHeader(firstAttemptHeader)
+	if present && text == "" {
+		in.failf("header %s is empty", firstAttemptHeader)
+	}
+	attempt.FirstAttempt = in.parseTimestamp(firstAttemptHeader, text)
+	if route.access == auth.AccessAdmin {
+		attempt.IdempotencyKey = in.getIdempotencyKey()
+	}
+	return attempt
 }
 
 func (in *input) getIfMatch() kvclient.OptionalTimestamp {

@@ -78,6 +78,7 @@ func (s *grpcService) GetLimits(ctx context.Context, request *pb.GetLimitsReques
 }
 
 func (s *grpcService) SetLimits(ctx context.Context, request *pb.SetLimitsRequest) (*pb.Limits, error) {
+	ctx = withAttempt(ctx, request.FirstAttempt, request.IdempotencyKey)
 	return serveCall(ctx, s, 0, func(ctx context.Context, session *kvclient.Session) (*pb.Limits, error) {
 		change := kvclient.LimitChange{OperationsPerSecond: request.OperationsPerSecond, WriteBytesPerSecond: request.WriteBytesPerSecond, StoredBytes: request.StoredBytes}
 		limits, err := setLimits(ctx, session, request.Tenant, keyspace.TenantID(request.TenantId), change)

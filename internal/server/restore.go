@@ -11,6 +11,15 @@ import (
 	"github.com/driftproof/driftproof/internal/server/apijson"
 )
 
+func startRestore(ctx context.Context, session *kvclient.Session, options kvclient.RestoreOptions) (kvclient.Restore, error) {
+	if options.IsInPlace {
+		if err := session.RequireFirstAttempt(ctx, "in_place"); err != nil {
+			return kvclient.Restore{}, err
+		}
+	}
+	return session.StartRestore(ctx, options)
+}
+
 func decodeStartRestore(in *input) operation {
 	var body struct {
 		URL          string                       `json:"url"`
@@ -34,7 +43,7 @@ func decodeStartRestore(in *input) operation {
 		options.TenantID = keyspace.TenantID(in.parseID("field tenant_id", body.TenantID.Value))
 	}
 	return func(ctx context.Context, session *kvclient.Session) (response, error) {
-		restore, err := session.StartRestore(ctx, options)
+		restore, err := startRestore(ctx, session, options)
 		return response{status: http.StatusAccepted, document: apijson.NewRestore(restore)}, err
 	}
 }
@@ -78,8 +87,9 @@ func encodeRestore(restore kvclient.Restore) *pb.Restore {
 }
 
 func (s *grpcService) StartRestore(ctx context.Context, request *pb.StartRestoreRequest) (*pb.Restore, error) {
+	ctx = withAttempt(ctx, request.FirstAttempt, request.IdempotencyKey)
 	return serveCall(ctx, s, 0, func(ctx context.Context, session *kvclient.Session) (*pb.Restore, error) {
-		restore, err := session.StartRestore(ctx, kvclient.RestoreOptions{
+		restore, err := startRestore(ctx, session, kvclient.RestoreOptions{
 			URL: request.Url, At: decodeOptionalTimestamp(request.At), Tenant: request.Tenant, TenantID: keyspace.TenantID(request.TenantId), NewName: request.NewName,
 			IsInPlace: request.InPlace, ClearsExpiry: request.ClearExpiry, IsVerifyOnly: request.VerifyOnly,
 		})

@@ -26,6 +26,9 @@ func setRetention(ctx context.Context, session *kvclient.Session, name string, i
 		return apijson.Retention{}, wire.InvalidArgumentf("retention is %.64q, expected a duration such as 48h, or 0s for the cluster's", text)
 	}
 	tenant, err := getTenant(ctx, session, name, id)
+	if err == nil && isConfirmed {
+		err = session.RequireFirstAttempt(ctx, "delete_old_versions")
+	}
 	if err == nil {
 		err = session.SetTenantRetention(ctx, tenant.ID, kvclient.RetentionChange{Retention: retention, DeletesOldVersions: isConfirmed})
 	}
@@ -64,6 +67,7 @@ func (s *grpcService) GetRetention(ctx context.Context, request *pb.GetRetention
 }
 
 func (s *grpcService) SetRetention(ctx context.Context, request *pb.SetRetentionRequest) (*pb.Retention, error) {
+	ctx = withAttempt(ctx, request.FirstAttempt, request.IdempotencyKey)
 	return serveCall(ctx, s, 0, func(ctx context.Context, session *kvclient.Session) (*pb.Retention, error) {
 		return encodeRetention(setRetention(ctx, session, request.Tenant, keyspace.TenantID(request.TenantId), request.Retention, request.DeleteOldVersions))
 	})

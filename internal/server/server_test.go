@@ -89,7 +89,7 @@ func TestHTTPStatusOfEveryCode(t *testing.T) {
 		"invalid_argument": 400, "future_timestamp": 400, "too_large": 413, "unauthenticated": 401, "permission_denied": 403,
 		"key_not_found": 404, "tenant_not_found": 404, "snapshot_not_found": 404, "tenant_exists": 409, "condition_failed": 412,
 		"below_watermark": 410, "overloaded": 429, "disk_full": 507, "unavailable": 503, "ceiling_exhausted": 503, "clock_skew": 503,
-		"outcome_unknown": 504, "limit_exceeded": 409, "history_changed": 410, "conflict": 409,
+		"outcome_unknown": 504, "limit_exceeded": 409, "history_changed": 410, "conflict": 409, "stale_attempt": 412,
 	}
 	actual := map[string]int{}
 	for code := range wire.Code_name {

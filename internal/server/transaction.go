@@ -27,6 +27,7 @@ func transact(ctx context.Context, tenant *kvclient.Tenant, transaction *kvclien
 }
 
 func (s *grpcService) Transact(ctx context.Context, request *pb.TransactRequest) (*pb.TransactResponse, error) {
+	ctx = withAttempt(ctx, request.FirstAttempt, "")
 	transaction := &kvclient.Transaction{ReadTimestamp: hlc.Timestamp(request.ReadTimestamp), ReadKeys: request.ReadKeys, IdempotencyKey: request.IdempotencyKey}
 	for _, keys := range request.ReadRanges {
 		transaction.ReadRanges = append(transaction.ReadRanges, kvclient.KeyRange{Start: keys.Start, End: keys.End})

@@ -43,7 +43,7 @@ func TestOversizedGRPCRequestIsTooLarge(t *testing.T) {
 func TestIdempotencyKeyIsRefusedWhereItHasNoEffect(t *testing.T) {
 	handler := NewHTTPHandler(newUninitializedConfig())
 	for _, test := range []struct{ method, target, body string }{
-		{"POST", "/v1/tenants", `{"name": "t"}`}, {"DELETE", "/v1/tenants/t?id=1", ""},
+		{"POST", "/v1/tokens", `{"role": "admin"}`}, {"POST", "/v1/tenants/t/delete-range", `{"prefix": "YQ=="}`},
 		{"POST", "/v1/snapshots", `{"ttl": "1h"}`}, {"POST", "/v1/tenants/t/snapshots", `{"ttl": "1h"}`}, {"DELETE", "/v1/snapshots/1", ""},
 	} {
 		recorder, request := httptest.NewRecorder(), httptest.NewRequest(test.method, test.target, strings.NewReader(test.body))

@@ -306,9 +306,11 @@ func (x *BackupRecord) GetFlushedUntil() uint64 {
 type ChangeBackupRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unset to stop the backup.
-	Settings      *BackupSettings `protobuf:"bytes,1,opt,name=settings,proto3" json:"settings,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Settings *BackupSettings `protobuf:"bytes,1,opt,name=settings,proto3" json:"settings,omitempty"`
+	// Confirms a lower keep_ns.
+	DeleteOldVersions bool `protobuf:"varint,2,opt,name=delete_old_versions,json=deleteOldVersions,proto3" json:"delete_old_versions,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ChangeBackupRequest) Reset() {
@@ -346,6 +348,13 @@ func (x *ChangeBackupRequest) GetSettings() *BackupSettings {
 		return x.Settings
 	}
 	return nil
+}
+
+func (x *ChangeBackupRequest) GetDeleteOldVersions() bool {
+	if x != nil {
+		return x.DeleteOldVersions
+	}
+	return false
 }
 
 type GetBackupRequest struct {
@@ -665,9 +674,10 @@ const file_internal_wire_continuous_backup_proto_rawDesc = "" +
 	"\x04hold\x18\x05 \x01(\x06R\x04hold\x12&\n" +
 	"\x0fhold_running_ns\x18\x06 \x01(\x03R\rholdRunningNs\x12>\n" +
 	"\awindows\x18\a \x03(\v2$.driftproof.internal.v1.BackupWindowR\awindows\x12#\n" +
-	"\rflushed_until\x18\b \x01(\x06R\fflushedUntil\"Y\n" +
+	"\rflushed_until\x18\b \x01(\x06R\fflushedUntil\"\x89\x01\n" +
 	"\x13ChangeBackupRequest\x12B\n" +
-	"\bsettings\x18\x01 \x01(\v2&.driftproof.internal.v1.BackupSettingsR\bsettings\"\x12\n" +
+	"\bsettings\x18\x01 \x01(\v2&.driftproof.internal.v1.BackupSettingsR\bsettings\x12.\n" +
+	"\x13delete_old_versions\x18\x02 \x01(\bR\x11deleteOldVersions\"\x12\n" +
 	"\x10GetBackupRequest\"\xfa\x01\n" +
 	"\fBackupStatus\x129\n" +
 	"\x05state\x18\x01 \x01(\x0e2#.driftproof.internal.v1.BackupStateR\x05state\x12>\n" +

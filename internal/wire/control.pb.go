@@ -86,6 +86,9 @@ type ControlRequest struct {
 	IsTenantToken bool `protobuf:"varint,97,opt,name=is_tenant_token,json=isTenantToken,proto3" json:"is_tenant_token,omitempty"`
 	// The same for a token with the role read-all or write-all.
 	IsReadAllToken bool `protobuf:"varint,96,opt,name=is_read_all_token,json=isReadAllToken,proto3" json:"is_read_all_token,omitempty"`
+	// If not 0, a timestamp from before the first attempt of create_tenant, set_node_mode, start_restore, change_settings or change_backup.
+	// From cluster version 5, these fail with CODE_STALE_ATTEMPT if another request for their subject has followed it (N5).
+	FirstAttempt uint64 `protobuf:"fixed64,150,opt,name=first_attempt,json=firstAttempt,proto3" json:"first_attempt,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*ControlRequest_CreateTenant
@@ -178,6 +181,13 @@ func (x *ControlRequest) GetIsReadAllToken() bool {
 		return x.IsReadAllToken
 	}
 	return false
+}
+
+func (x *ControlRequest) GetFirstAttempt() uint64 {
+	if x != nil {
+		return x.FirstAttempt
+	}
+	return 0
 }
 
 func (x *ControlRequest) GetOperation() isControlRequest_Operation {
@@ -3956,13 +3966,14 @@ var File_internal_wire_control_proto protoreflect.FileDescriptor
 
 const file_internal_wire_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/control.proto\x12\x16driftproof.internal.v1\x1a\x1ainternal/wire/backup.proto\x1a%internal/wire/continuous_backup.proto\x1a\x1binternal/wire/monitor.proto\x1a\x1binternal/wire/rebuild.proto\x1a\x1cinternal/wire/recovery.proto\x1a\x1binternal/wire/request.proto\x1a\x1binternal/wire/restart.proto\x1a\x1binternal/wire/restore.proto\x1a\x19internal/wire/shard.proto\x1a\x1binternal/wire/version.proto\"\xee\x13\n" +
+	"\x1binternal/wire/control.proto\x12\x16driftproof.internal.v1\x1a\x1ainternal/wire/backup.proto\x1a%internal/wire/continuous_backup.proto\x1a\x1binternal/wire/monitor.proto\x1a\x1binternal/wire/rebuild.proto\x1a\x1cinternal/wire/recovery.proto\x1a\x1binternal/wire/request.proto\x1a\x1binternal/wire/restart.proto\x1a\x1binternal/wire/restore.proto\x1a\x19internal/wire/shard.proto\x1a\x1binternal/wire/version.proto\"\x94\x14\n" +
 	"\x0eControlRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x06R\x05after\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\fR\trequestId\x12&\n" +
 	"\x0fis_tenant_token\x18a \x01(\bR\risTenantToken\x12)\n" +
-	"\x11is_read_all_token\x18` \x01(\bR\x0eisReadAllToken\x12R\n" +
+	"\x11is_read_all_token\x18` \x01(\bR\x0eisReadAllToken\x12$\n" +
+	"\rfirst_attempt\x18\x96\x01 \x01(\x06R\ffirstAttempt\x12R\n" +
 	"\rcreate_tenant\x18\x03 \x01(\v2+.driftproof.internal.v1.CreateTenantRequestH\x00R\fcreateTenant\x12R\n" +
 	"\rdelete_tenant\x18\x04 \x01(\v2+.driftproof.internal.v1.DeleteTenantRequestH\x00R\fdeleteTenant\x12U\n" +
 	"\x0eresolve_tenant\x18\x05 \x01(\v2,.driftproof.internal.v1.ResolveTenantRequestH\x00R\rresolveTenant\x12O\n" +

@@ -30,6 +30,7 @@ func (m *ControlRequest) CloneVT() *ControlRequest {
 	r.After = m.After
 	r.IsTenantToken = m.IsTenantToken
 	r.IsReadAllToken = m.IsReadAllToken
+	r.FirstAttempt = m.FirstAttempt
 	if rhs := m.RequestId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1427,6 +1428,14 @@ func (m *ControlRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.FirstAttempt != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FirstAttempt))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb1
 	}
 	if m.IsTenantToken {
 		i--
@@ -5308,6 +5317,9 @@ func (m *ControlRequest) SizeVT() (n int) {
 	if m.IsTenantToken {
 		n += 3
 	}
+	if m.FirstAttempt != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8186,6 +8198,16 @@ func (m *ControlRequest) UnmarshalVT(dAtA []byte) error {
 				m.Operation = &ControlRequest_GetBackup{GetBackup: v}
 			}
 			iNdEx = postIndex
+		case 150:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstAttempt", wireType)
+			}
+			m.FirstAttempt = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FirstAttempt = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17422,6 +17444,16 @@ func (m *ControlRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Operation = &ControlRequest_GetBackup{GetBackup: v}
 			}
 			iNdEx = postIndex
+		case 150:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstAttempt", wireType)
+			}
+			m.FirstAttempt = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FirstAttempt = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -130,7 +130,7 @@ func runConformanceSuite(t *testing.T, tested *language) {
 		"TransactionFailures": f.checkTransactionFailures,
 		"Session":             f.checkSession, "Connections": f.checkConnections, "LostResponses": f.checkLostResponses, "UnknownOutcomes": f.checkUnknownOutcomes,
 		"PartialBatch": f.checkPartialBatch, "CountPages": f.checkCountPages, "Failover": f.checkFailover, "BrokenWatch": f.checkBrokenWatch,
-		"DelayedRangeDeletion": f.checkDelayedRangeDeletion,
+		"DelayedRangeDeletion": f.checkDelayedRangeDeletion, "LateCreation": f.checkLateCreation,
 	} {
 		t.Run(name, check)
 	}

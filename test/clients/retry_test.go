@@ -118,7 +118,8 @@ func (f *fixture) checkUnknownOutcomes(t *testing.T) {
 	p.setFaults(dropResponse)
 	tenant.tryCall("put", "a", []byte("2"), fields{"if_absent": true}).requireError("condition_failed")
 	p.setFaults(dropResponse)
-	store.tryCall("create_tenant", tenant.Name+"2").requireError("outcome_unknown")
+	created := store.openObject("create_tenant", tenant.Name+"2")
+	require.Equal(t, created.ID, store.openObject("open_tenant", created.Name).ID, "the repeat returns the first result")
 
 	p.setFaults(dropResponse)
 	tenant.tryCall("create_snapshot", time.Hour).requireError("outcome_unknown")

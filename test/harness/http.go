@@ -50,6 +50,8 @@ func (r Response) IsRetryable() bool {
 // Request is one HTTP request. It carries no session timestamp, which would hide a timestamp regression.
 type Request struct {
 	Method, Path, Body, IdempotencyKey string
+	// FirstAttempt is the Driftproof-First-Attempt header, unless it is 0.
+	FirstAttempt hlc.Timestamp
 }
 
 // Send makes one attempt.
@@ -62,6 +64,9 @@ func (r Request) Send(ctx context.Context, node *localcluster.Node) Response {
 		httpRequest.Header.Set("Idempotency-Key", r.IdempotencyKey)
 		// net/http repeats such a request after a connection failure if it can rewind the body. The repeat's refusal would hide an applied write.
 		httpRequest.Body, httpRequest.GetBody = io.NopCloser(strings.NewReader(r.Body)), nil
+	}
+	if r.FirstAttempt != 0 {
+		httpRequest.Header.Set("Driftproof-First-Attempt", r.FirstAttempt.String())
 	}
 	httpResponse, err := httpClient.Do(httpRequest)
 	if err != nil {

@@ -18,6 +18,14 @@ var atomicSafeguards = []safeguard{
 		edits: []edit{replace("version <= at", "true")},
 	},
 	{
+		name: "range-deletion-first-page", guard: inTransfer("TestLateRangeDeletionSparesLaterPuts"), expected: `a first page without at deleted a key`,
+		edits: []edit{replace("len(scanned.Items) > 0", "false")},
+	},
+	{
+		name: "N5-late-change", guard: inSimulation("TestLateChangeUndoesNoLaterOne"), expected: `a late request changed the`,
+		edits: []edit{replace("last != nil &&", "false &&")},
+	},
+	{
 		name: "A1-conditions-before-writes", guard: inSimulation("TestFailedConditionAppliesNoItem"), expected: `durability violated.*but its write was refused`,
 		edits: []edit{replace("return describeFailedStep(refusal, index, step, timestamp), nil", `for _, step := range call.Request.Steps[:index] {
 				e.pending.addStep(p, newPendingWrite(step.Operation, call.tenant(), step.Key, step.Value, timestamp))

@@ -113,9 +113,9 @@ func TestContinuousBackupOverEveryInterfaceRevealsNoCredentials(t *testing.T) {
 	}
 	require.InDelta(t, float64(time.Now().Unix()), reportedUntil, testTimeout.Seconds())
 
-	code, _ := f.sendHTTP(f.Nodes[0], admin, "DELETE /v1/backup")
+	code, _ := f.sendDestructiveHTTP(f.Nodes[0], admin, "DELETE /v1/backup")
 	require.Equal(t, "ok", code)
-	stopped, err := service.StopBackup(f.ctx, &pb.StopBackupRequest{})
+	stopped, err := service.StopBackup(f.ctx, &pb.StopBackupRequest{FirstAttempt: f.readFirstAttempt()})
 	require.NoError(t, err)
 	output, err = f.runBackupCommand("status")
 	require.NoError(t, err, output)

@@ -9,6 +9,7 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/json"
+	"fmt"
 	"io"
 	"net/http"
 	"path/filepath"
@@ -117,8 +118,29 @@ func (f *fixture) dial(credentials clientauth.Credentials) *grpc.ClientConn {
 
 // sendHTTP takes "METHOD PATH [BODY]", and returns the error code or "ok", and the body.
 func (f *fixture) sendHTTP(node *localcluster.Node, credentials clientauth.Credentials, request string) (code, body string) {
+	return f.sendHTTPWithHeader(node, credentials, request, http.Header{})
+}
+
+// readFirstAttempt returns a timestamp after every change of the catalog.
+func (f *fixture) readFirstAttempt() *uint64 {
+	_, err := f.admin.ListTenants(f.ctx)
+	require.NoError(f.t, err)
+	return new(uint64(f.admin.SessionTimestamp()))
+}
+
+// sendDestructiveHTTP is sendHTTP for a request that must name its first attempt.
+func (f *fixture) sendDestructiveHTTP(node *localcluster.Node, credentials clientauth.Credentials, request string) (code, body string) {
+	return f.sendHTTPWithHeader(node, credentials, request, http.Header{"Driftproof-First-Attempt": {fmt.Sprint(*f.readFirstAttempt())}})
+}
+
+func (f *fixture) sendHTTPWithHeader(node *localcluster.Node, credentials clientauth.Credentials, request string, header http.Header) (code, body string) {
 	fields := strings.SplitN(request+" ", " ", 3)
-	response, err := credentials.SendHTTP(f.ctx, fields[0], node.HTTPAddress, fields[1], strings.NewReader(strings.TrimSpace(fields[2])))
+	sent, err := http.NewRequestWithContext(f.ctx, fields[0], credentials.FormatURL(node.HTTPAddress, fields[1]), strings.NewReader(strings.TrimSpace(fields[2])))
+	require.NoError(f.t, err, request)
+	if sent.Header = header; credentials.Token != "" {
+		header.Set("Authorization", "Bearer "+credentials.Token)
+	}
+	response, err := (&http.Transport{TLSClientConfig: credentials.TLS, DisableKeepAlives: true}).RoundTrip(sent)
 	require.NoError(f.t, err, request)
 	defer response.Body.Close()
 	data, err := io.ReadAll(response.Body)

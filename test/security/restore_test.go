@@ -44,7 +44,7 @@ func TestRollbackKeepsTheTenantsToken(t *testing.T) {
 		require.Equal(t, expected, string(result.Value))
 	}
 
-	_, body := f.sendHTTP(f.Nodes[0], adminCredentials, fmt.Sprintf(`POST /v1/restores {"url":%q,"at":"%d","tenant":"acme","tenant_id":"%d","in_place":true}`, url, timestamps[1], info.ID))
+	_, body := f.sendDestructiveHTTP(f.Nodes[0], adminCredentials, fmt.Sprintf(`POST /v1/restores {"url":%q,"at":"%d","tenant":"acme","tenant_id":"%d","in_place":true}`, url, timestamps[1], info.ID))
 	var document apijson.Restore
 	for require.NoError(t, json.Unmarshal([]byte(body), &document)); document.State == "running"; time.Sleep(20 * time.Millisecond) {
 		_, body = f.sendHTTP(f.Nodes[1], adminCredentials, fmt.Sprint("GET /v1/restores/", document.ID))
@@ -54,7 +54,7 @@ func TestRollbackKeepsTheTenantsToken(t *testing.T) {
 	requireValue("http")
 
 	service := pb.NewDriftproofClient(f.dial(adminCredentials))
-	restore, err := service.StartRestore(t.Context(), &pb.StartRestoreRequest{Url: url, At: new(uint64(timestamps[2])), Tenant: "acme", InPlace: true})
+	restore, err := service.StartRestore(t.Context(), &pb.StartRestoreRequest{Url: url, At: new(uint64(timestamps[2])), Tenant: "acme", InPlace: true, FirstAttempt: f.readFirstAttempt()})
 	for ; err == nil && restore.State == "running"; time.Sleep(20 * time.Millisecond) {
 		restore, err = service.GetRestore(t.Context(), &pb.GetRestoreRequest{Id: restore.Id})
 	}

@@ -63,7 +63,11 @@ func TestDeleteRangeThroughEveryInterface(t *testing.T) {
 		require.Contains(t, text, expected)
 	}
 
-	response, err := grpc.DeleteRange(ctx, &pb.DeleteRangeRequest{Tenant: "acme", Start: []byte("010000"), End: []byte("011000")})
+	request := &pb.DeleteRangeRequest{Tenant: "acme", Start: []byte("010000"), End: []byte("011000")}
+	response, err := grpc.DeleteRange(ctx, request)
+	require.NoError(t, err)
+	request.PageToken = response.NextPageToken
+	response, err = grpc.DeleteRange(ctx, request)
 	require.NoError(t, err)
 	require.EqualValues(t, 1000, response.DeletedCount)
 	require.Greater(t, response.SessionTimestamp, response.Timestamp)

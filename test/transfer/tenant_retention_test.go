@@ -16,6 +16,7 @@ import (
 	pb "github.com/driftproof/driftproof/api/driftproof/v1"
 	"github.com/driftproof/driftproof/client"
 	"github.com/driftproof/driftproof/internal/tools/localcluster"
+	"github.com/driftproof/driftproof/test/harness"
 )
 
 func (f *fixture) putRetention(name, body string) (status int, text string) {
@@ -27,6 +28,10 @@ func (f *fixture) putRetention(name, body string) (status int, text string) {
 	data, err := io.ReadAll(response.Body)
 	require.NoError(f.t, err)
 	return response.StatusCode, string(data)
+}
+
+func (f *fixture) readCatalogTimestamp() client.Timestamp {
+	return harness.Request{Method: http.MethodGet, Path: "/v1/tenants"}.RequireSuccess(f.t, f.Nodes[0]).Timestamp
 }
 
 func TestTenantRetentionIsSetThroughEachInterface(t *testing.T) {
@@ -48,7 +53,7 @@ func TestTenantRetentionIsSetThroughEachInterface(t *testing.T) {
 
 	_, err := api.SetRetention(t.Context(), &pb.SetRetentionRequest{Tenant: "acme", Retention: "24h"})
 	require.Equal(t, codes.FailedPrecondition, status.Code(err))
-	_, err = api.SetRetention(t.Context(), &pb.SetRetentionRequest{Tenant: "acme", Retention: "24h", DeleteOldVersions: true})
+	_, err = api.SetRetention(t.Context(), &pb.SetRetentionRequest{Tenant: "acme", Retention: "24h", DeleteOldVersions: true, FirstAttempt: new(uint64(f.readCatalogTimestamp()))})
 	require.NoError(t, err)
 	_, body = getHTTP(t, f.Nodes[0], "acme/retention")
 	require.JSONEq(t, `{"name":"acme","id":"1","retention":"24h0m0s"}`, body)

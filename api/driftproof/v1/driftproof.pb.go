@@ -1096,6 +1096,11 @@ type CreateTenantRequest struct {
 	// group_depth. The delimiter is one ASCII character, and the depth 1 to 15. They cannot be changed.
 	GroupDelimiter string `protobuf:"bytes,10,opt,name=group_delimiter,json=groupDelimiter,proto3" json:"group_delimiter,omitempty"`
 	GroupDepth     uint32 `protobuf:"varint,11,opt,name=group_depth,json=groupDepth,proto3" json:"group_depth,omitempty"`
+	// A timestamp from before the first attempt, the same in every repeat. The request fails with stale_attempt if it is 10 minutes old,
+	// or if another request for the same name has followed it. That error has a current timestamp.
+	FirstAttempt *uint64 `protobuf:"varint,20,opt,name=first_attempt,json=firstAttempt,proto3,oneof" json:"first_attempt,omitempty"`
+	// For 10 minutes, a repeat of a successful request returns the first result.
+	IdempotencyKey string `protobuf:"bytes,21,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1156,6 +1161,20 @@ func (x *CreateTenantRequest) GetGroupDepth() uint32 {
 		return x.GroupDepth
 	}
 	return 0
+}
+
+func (x *CreateTenantRequest) GetFirstAttempt() uint64 {
+	if x != nil && x.FirstAttempt != nil {
+		return *x.FirstAttempt
+	}
+	return 0
+}
+
+func (x *CreateTenantRequest) GetIdempotencyKey() string {
+	if x != nil {
+		return x.IdempotencyKey
+	}
+	return ""
 }
 
 type GetTenantRequest struct {
@@ -1326,9 +1345,12 @@ type StartRestoreRequest struct {
 	// Restores each value without its expiry.
 	ClearExpiry bool `protobuf:"varint,7,opt,name=clear_expiry,json=clearExpiry,proto3" json:"clear_expiry,omitempty"`
 	// Reads the backup, and writes nothing.
-	VerifyOnly    bool `protobuf:"varint,8,opt,name=verify_only,json=verifyOnly,proto3" json:"verify_only,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	VerifyOnly bool `protobuf:"varint,8,opt,name=verify_only,json=verifyOnly,proto3" json:"verify_only,omitempty"`
+	// These two are as in CreateTenantRequest. in_place requires first_attempt.
+	FirstAttempt   *uint64 `protobuf:"varint,20,opt,name=first_attempt,json=firstAttempt,proto3,oneof" json:"first_attempt,omitempty"`
+	IdempotencyKey string  `protobuf:"bytes,21,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StartRestoreRequest) Reset() {
@@ -1415,6 +1437,20 @@ func (x *StartRestoreRequest) GetVerifyOnly() bool {
 		return x.VerifyOnly
 	}
 	return false
+}
+
+func (x *StartRestoreRequest) GetFirstAttempt() uint64 {
+	if x != nil && x.FirstAttempt != nil {
+		return *x.FirstAttempt
+	}
+	return 0
+}
+
+func (x *StartRestoreRequest) GetIdempotencyKey() string {
+	if x != nil {
+		return x.IdempotencyKey
+	}
+	return ""
 }
 
 type Restore struct {
@@ -2097,9 +2133,11 @@ type DeleteTenantRequest struct {
 	// Required, so that a delayed request cannot delete a later tenant of that name.
 	Id uint64 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
 	// The client's session timestamp, or 0.
-	After         uint64 `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	After uint64 `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`
+	// As in CreateTenantRequest.
+	IdempotencyKey string `protobuf:"bytes,21,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DeleteTenantRequest) Reset() {
@@ -2151,6 +2189,13 @@ func (x *DeleteTenantRequest) GetAfter() uint64 {
 		return x.After
 	}
 	return 0
+}
+
+func (x *DeleteTenantRequest) GetIdempotencyKey() string {
+	if x != nil {
+		return x.IdempotencyKey
+	}
+	return ""
 }
 
 type DeleteTenantResponse struct {
@@ -2221,7 +2266,10 @@ type PutRequest struct {
 	// The cluster deletes the key once this duration, such as "72h", has passed. A put without ttl and expires_at never expires.
 	Ttl *string `protobuf:"bytes,9,opt,name=ttl,proto3,oneof" json:"ttl,omitempty"`
 	// The timestamp from which the cluster deletes the key. Excludes ttl.
-	ExpiresAt     *uint64 `protobuf:"varint,10,opt,name=expires_at,json=expiresAt,proto3,oneof" json:"expires_at,omitempty"`
+	ExpiresAt *uint64 `protobuf:"varint,10,opt,name=expires_at,json=expiresAt,proto3,oneof" json:"expires_at,omitempty"`
+	// With idempotency_key: the session timestamp from before the first attempt, the same in every repeat. An attempt that is delayed
+	// beyond the retention then fails with stale_attempt, instead of applying again. So does a timestamp that was already that old.
+	FirstAttempt  *uint64 `protobuf:"varint,20,opt,name=first_attempt,json=firstAttempt,proto3,oneof" json:"first_attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2326,6 +2374,13 @@ func (x *PutRequest) GetExpiresAt() uint64 {
 	return 0
 }
 
+func (x *PutRequest) GetFirstAttempt() uint64 {
+	if x != nil && x.FirstAttempt != nil {
+		return *x.FirstAttempt
+	}
+	return 0
+}
+
 // The fields are those of PutRequest.
 type DeleteRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -2336,8 +2391,10 @@ type DeleteRequest struct {
 	IdempotencyKey string                 `protobuf:"bytes,6,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	IfMatch        *uint64                `protobuf:"varint,7,opt,name=if_match,json=ifMatch,proto3,oneof" json:"if_match,omitempty"`
 	IfAbsent       bool                   `protobuf:"varint,8,opt,name=if_absent,json=ifAbsent,proto3" json:"if_absent,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in PutRequest.
+	FirstAttempt  *uint64 `protobuf:"varint,20,opt,name=first_attempt,json=firstAttempt,proto3,oneof" json:"first_attempt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeleteRequest) Reset() {
@@ -2417,6 +2474,13 @@ func (x *DeleteRequest) GetIfAbsent() bool {
 		return x.IfAbsent
 	}
 	return false
+}
+
+func (x *DeleteRequest) GetFirstAttempt() uint64 {
+	if x != nil && x.FirstAttempt != nil {
+		return *x.FirstAttempt
+	}
+	return 0
 }
 
 type WriteResponse struct {
@@ -2574,7 +2638,9 @@ type WriteBatchRequest struct {
 	After    uint64                 `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`
 	// 1 to 1,000. Writes to the same key are applied in this order. Those after a refused one are
 	// not sent, and get its code. A failed condition or a malformed write stops no other.
-	Writes        []*Write `protobuf:"bytes,4,rep,name=writes,proto3" json:"writes,omitempty"`
+	Writes []*Write `protobuf:"bytes,4,rep,name=writes,proto3" json:"writes,omitempty"`
+	// As in PutRequest.
+	FirstAttempt  *uint64 `protobuf:"varint,20,opt,name=first_attempt,json=firstAttempt,proto3,oneof" json:"first_attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2635,6 +2701,13 @@ func (x *WriteBatchRequest) GetWrites() []*Write {
 		return x.Writes
 	}
 	return nil
+}
+
+func (x *WriteBatchRequest) GetFirstAttempt() uint64 {
+	if x != nil && x.FirstAttempt != nil {
+		return *x.FirstAttempt
+	}
+	return 0
 }
 
 // WriteResult has either a timestamp, or a code and a message.
@@ -2884,8 +2957,10 @@ type WriteAtomicRequest struct {
 	Items []*AtomicItem `protobuf:"bytes,4,rep,name=items,proto3" json:"items,omitempty"`
 	// As in PutRequest, but scoped to the tenant ID and the key group.
 	IdempotencyKey string `protobuf:"bytes,6,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in PutRequest.
+	FirstAttempt  *uint64 `protobuf:"varint,20,opt,name=first_attempt,json=firstAttempt,proto3,oneof" json:"first_attempt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WriteAtomicRequest) Reset() {
@@ -2951,6 +3026,13 @@ func (x *WriteAtomicRequest) GetIdempotencyKey() string {
 		return x.IdempotencyKey
 	}
 	return ""
+}
+
+func (x *WriteAtomicRequest) GetFirstAttempt() uint64 {
+	if x != nil && x.FirstAttempt != nil {
+		return *x.FirstAttempt
+	}
+	return 0
 }
 
 // KeyRange is the keys from start up to, and excluding, end. An empty field does not restrict.
@@ -3020,6 +3102,8 @@ type TransactRequest struct {
 	ReadTimestamp uint64      `protobuf:"varint,7,opt,name=read_timestamp,json=readTimestamp,proto3" json:"read_timestamp,omitempty"`
 	ReadKeys      [][]byte    `protobuf:"bytes,8,rep,name=read_keys,json=readKeys,proto3" json:"read_keys,omitempty"`
 	ReadRanges    []*KeyRange `protobuf:"bytes,9,rep,name=read_ranges,json=readRanges,proto3" json:"read_ranges,omitempty"`
+	// As in PutRequest.
+	FirstAttempt  *uint64 `protobuf:"varint,20,opt,name=first_attempt,json=firstAttempt,proto3,oneof" json:"first_attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3108,6 +3192,13 @@ func (x *TransactRequest) GetReadRanges() []*KeyRange {
 		return x.ReadRanges
 	}
 	return nil
+}
+
+func (x *TransactRequest) GetFirstAttempt() uint64 {
+	if x != nil && x.FirstAttempt != nil {
+		return *x.FirstAttempt
+	}
+	return 0
 }
 
 type Counter struct {
@@ -3226,6 +3317,7 @@ type DeleteRangeRequest struct {
 	Start  []byte `protobuf:"bytes,5,opt,name=start,proto3,oneof" json:"start,omitempty"`
 	End    []byte `protobuf:"bytes,6,opt,name=end,proto3,oneof" json:"end,omitempty"`
 	// Keys with a higher version remain. Unset for a fresh timestamp, which covers every write acknowledged before the first page.
+	// That page then deletes nothing, so that a delayed request cannot delete later writes.
 	At *uint64 `protobuf:"varint,7,opt,name=at,proto3,oneof" json:"at,omitempty"`
 	// The previous page's next_page_token. The other fields repeat those of the first page.
 	PageToken     string `protobuf:"bytes,8,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
@@ -5597,8 +5689,11 @@ type SetRetentionRequest struct {
 	Retention string `protobuf:"bytes,3,opt,name=retention,proto3" json:"retention,omitempty"`
 	// Confirms a shorter retention, which deletes versions permanently. Without it, that fails with condition_failed.
 	DeleteOldVersions bool `protobuf:"varint,4,opt,name=delete_old_versions,json=deleteOldVersions,proto3" json:"delete_old_versions,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// These two are as in CreateTenantRequest. delete_old_versions requires first_attempt.
+	FirstAttempt   *uint64 `protobuf:"varint,20,opt,name=first_attempt,json=firstAttempt,proto3,oneof" json:"first_attempt,omitempty"`
+	IdempotencyKey string  `protobuf:"bytes,21,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SetRetentionRequest) Reset() {
@@ -5657,6 +5752,20 @@ func (x *SetRetentionRequest) GetDeleteOldVersions() bool {
 		return x.DeleteOldVersions
 	}
 	return false
+}
+
+func (x *SetRetentionRequest) GetFirstAttempt() uint64 {
+	if x != nil && x.FirstAttempt != nil {
+		return *x.FirstAttempt
+	}
+	return 0
+}
+
+func (x *SetRetentionRequest) GetIdempotencyKey() string {
+	if x != nil {
+		return x.IdempotencyKey
+	}
+	return ""
 }
 
 type LocateRequest struct {
@@ -5930,8 +6039,11 @@ type SetLimitsRequest struct {
 	OperationsPerSecond *float64               `protobuf:"fixed64,3,opt,name=operations_per_second,json=operationsPerSecond,proto3,oneof" json:"operations_per_second,omitempty"`
 	WriteBytesPerSecond *uint64                `protobuf:"varint,4,opt,name=write_bytes_per_second,json=writeBytesPerSecond,proto3,oneof" json:"write_bytes_per_second,omitempty"`
 	StoredBytes         *uint64                `protobuf:"varint,5,opt,name=stored_bytes,json=storedBytes,proto3,oneof" json:"stored_bytes,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// These two are as in CreateTenantRequest.
+	FirstAttempt   *uint64 `protobuf:"varint,20,opt,name=first_attempt,json=firstAttempt,proto3,oneof" json:"first_attempt,omitempty"`
+	IdempotencyKey string  `protobuf:"bytes,21,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SetLimitsRequest) Reset() {
@@ -5997,6 +6109,20 @@ func (x *SetLimitsRequest) GetStoredBytes() uint64 {
 		return *x.StoredBytes
 	}
 	return 0
+}
+
+func (x *SetLimitsRequest) GetFirstAttempt() uint64 {
+	if x != nil && x.FirstAttempt != nil {
+		return *x.FirstAttempt
+	}
+	return 0
+}
+
+func (x *SetLimitsRequest) GetIdempotencyKey() string {
+	if x != nil {
+		return x.IdempotencyKey
+	}
+	return ""
 }
 
 type ListLimitsRequest struct {
@@ -6921,9 +7047,14 @@ type StartBackupRequest struct {
 	// How long a timestamp stays restorable: 48h at first.
 	Keep *string `protobuf:"bytes,3,opt,name=keep,proto3,oneof" json:"keep,omitempty"`
 	// How long cleanup waits for versions that have not been uploaded: 1h at first.
-	MaxLag        *string `protobuf:"bytes,4,opt,name=max_lag,json=maxLag,proto3,oneof" json:"max_lag,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MaxLag *string `protobuf:"bytes,4,opt,name=max_lag,json=maxLag,proto3,oneof" json:"max_lag,omitempty"`
+	// Confirms a shorter keep, which deletes the older part of the backup permanently. Without it, that fails with condition_failed.
+	DeleteOldVersions bool `protobuf:"varint,5,opt,name=delete_old_versions,json=deleteOldVersions,proto3" json:"delete_old_versions,omitempty"`
+	// These two are as in CreateTenantRequest. delete_old_versions requires first_attempt.
+	FirstAttempt   *uint64 `protobuf:"varint,20,opt,name=first_attempt,json=firstAttempt,proto3,oneof" json:"first_attempt,omitempty"`
+	IdempotencyKey string  `protobuf:"bytes,21,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StartBackupRequest) Reset() {
@@ -6984,6 +7115,27 @@ func (x *StartBackupRequest) GetMaxLag() string {
 	return ""
 }
 
+func (x *StartBackupRequest) GetDeleteOldVersions() bool {
+	if x != nil {
+		return x.DeleteOldVersions
+	}
+	return false
+}
+
+func (x *StartBackupRequest) GetFirstAttempt() uint64 {
+	if x != nil && x.FirstAttempt != nil {
+		return *x.FirstAttempt
+	}
+	return 0
+}
+
+func (x *StartBackupRequest) GetIdempotencyKey() string {
+	if x != nil {
+		return x.IdempotencyKey
+	}
+	return ""
+}
+
 type GetBackupStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -7021,9 +7173,12 @@ func (*GetBackupStatusRequest) Descriptor() ([]byte, []int) {
 }
 
 type StopBackupRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// These two are as in CreateTenantRequest. first_attempt is required.
+	FirstAttempt   *uint64 `protobuf:"varint,20,opt,name=first_attempt,json=firstAttempt,proto3,oneof" json:"first_attempt,omitempty"`
+	IdempotencyKey string  `protobuf:"bytes,21,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StopBackupRequest) Reset() {
@@ -7054,6 +7209,20 @@ func (x *StopBackupRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use StopBackupRequest.ProtoReflect.Descriptor instead.
 func (*StopBackupRequest) Descriptor() ([]byte, []int) {
 	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{92}
+}
+
+func (x *StopBackupRequest) GetFirstAttempt() uint64 {
+	if x != nil && x.FirstAttempt != nil {
+		return *x.FirstAttempt
+	}
+	return 0
+}
+
+func (x *StopBackupRequest) GetIdempotencyKey() string {
+	if x != nil {
+		return x.IdempotencyKey
+	}
+	return ""
 }
 
 // BackupWindow is an inclusive interval of timestamps.
@@ -7487,14 +7656,17 @@ const file_api_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x0fgroup_delimiter\x18\n" +
 	" \x01(\tR\x0egroupDelimiter\x12\x1f\n" +
 	"\vgroup_depth\x18\v \x01(\rR\n" +
-	"groupDepth\"\x89\x01\n" +
+	"groupDepth\"\xee\x01\n" +
 	"\x13CreateTenantRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12'\n" +
 	"\x0fgroup_delimiter\x18\n" +
 	" \x01(\tR\x0egroupDelimiter\x12\x1f\n" +
 	"\vgroup_depth\x18\v \x01(\rR\n" +
-	"groupDepth\"L\n" +
+	"groupDepth\x12(\n" +
+	"\rfirst_attempt\x18\x14 \x01(\x04H\x00R\ffirstAttempt\x88\x01\x01\x12'\n" +
+	"\x0fidempotency_key\x18\x15 \x01(\tR\x0eidempotencyKeyB\x10\n" +
+	"\x0e_first_attempt\"L\n" +
 	"\x10GetTenantRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x14\n" +
@@ -7503,7 +7675,7 @@ const file_api_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x02at\x18\x01 \x01(\x04H\x00R\x02at\x88\x01\x01B\x05\n" +
 	"\x03_at\"F\n" +
 	"\x13ListTenantsResponse\x12/\n" +
-	"\atenants\x18\x01 \x03(\v2\x15.driftproof.v1.TenantR\atenants\"\xf2\x01\n" +
+	"\atenants\x18\x01 \x03(\v2\x15.driftproof.v1.TenantR\atenants\"\xd7\x02\n" +
 	"\x13StartRestoreRequest\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x13\n" +
 	"\x02at\x18\x02 \x01(\x04H\x00R\x02at\x88\x01\x01\x12\x16\n" +
@@ -7513,8 +7685,11 @@ const file_api_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\bin_place\x18\x06 \x01(\bR\ainPlace\x12!\n" +
 	"\fclear_expiry\x18\a \x01(\bR\vclearExpiry\x12\x1f\n" +
 	"\vverify_only\x18\b \x01(\bR\n" +
-	"verifyOnlyB\x05\n" +
-	"\x03_at\"\xe0\x04\n" +
+	"verifyOnly\x12(\n" +
+	"\rfirst_attempt\x18\x14 \x01(\x04H\x01R\ffirstAttempt\x88\x01\x01\x12'\n" +
+	"\x0fidempotency_key\x18\x15 \x01(\tR\x0eidempotencyKeyB\x05\n" +
+	"\x03_atB\x10\n" +
+	"\x0e_first_attempt\"\xe0\x04\n" +
 	"\aRestore\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x0e\n" +
@@ -7575,14 +7750,15 @@ const file_api_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x11ListUsageResponse\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x129\n" +
 	"\atenants\x18\x02 \x03(\v2\x1f.driftproof.v1.GetUsageResponseR\atenants\x12&\n" +
-	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"O\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"x\n" +
 	"\x13DeleteTenantRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x14\n" +
-	"\x05after\x18\x03 \x01(\x04R\x05after\"5\n" +
+	"\x05after\x18\x03 \x01(\x04R\x05after\x12'\n" +
+	"\x0fidempotency_key\x18\x15 \x01(\tR\x0eidempotencyKey\"5\n" +
 	"\x14DeleteTenantResponse\x12\x1d\n" +
 	"\n" +
-	"deleted_at\x18\x01 \x01(\x04R\tdeletedAt\"\xd3\x02\n" +
+	"deleted_at\x18\x01 \x01(\x04R\tdeletedAt\"\x8f\x03\n" +
 	"\n" +
 	"PutRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1b\n" +
@@ -7596,11 +7772,13 @@ const file_api_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x03ttl\x18\t \x01(\tH\x02R\x03ttl\x88\x01\x01\x12\"\n" +
 	"\n" +
 	"expires_at\x18\n" +
-	" \x01(\x04H\x03R\texpiresAt\x88\x01\x01B\b\n" +
+	" \x01(\x04H\x03R\texpiresAt\x88\x01\x01\x12(\n" +
+	"\rfirst_attempt\x18\x14 \x01(\x04H\x04R\ffirstAttempt\x88\x01\x01B\b\n" +
 	"\x06_valueB\v\n" +
 	"\t_if_matchB\x06\n" +
 	"\x04_ttlB\r\n" +
-	"\v_expires_at\"\xdf\x01\n" +
+	"\v_expires_atB\x10\n" +
+	"\x0e_first_attempt\"\x9b\x02\n" +
 	"\rDeleteRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1b\n" +
 	"\ttenant_id\x18\x02 \x01(\x04R\btenantId\x12\x14\n" +
@@ -7608,8 +7786,10 @@ const file_api_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x03key\x18\x04 \x01(\fR\x03key\x12'\n" +
 	"\x0fidempotency_key\x18\x06 \x01(\tR\x0eidempotencyKey\x12\x1e\n" +
 	"\bif_match\x18\a \x01(\x04H\x00R\aifMatch\x88\x01\x01\x12\x1b\n" +
-	"\tif_absent\x18\b \x01(\bR\bifAbsentB\v\n" +
-	"\t_if_match\"-\n" +
+	"\tif_absent\x18\b \x01(\bR\bifAbsent\x12(\n" +
+	"\rfirst_attempt\x18\x14 \x01(\x04H\x01R\ffirstAttempt\x88\x01\x01B\v\n" +
+	"\t_if_matchB\x10\n" +
+	"\x0e_first_attempt\"-\n" +
 	"\rWriteResponse\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\"\x9b\x02\n" +
 	"\x05Write\x12\x10\n" +
@@ -7626,12 +7806,14 @@ const file_api_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x06_valueB\v\n" +
 	"\t_if_matchB\x06\n" +
 	"\x04_ttlB\r\n" +
-	"\v_expires_at\"\x8c\x01\n" +
+	"\v_expires_at\"\xc8\x01\n" +
 	"\x11WriteBatchRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1b\n" +
 	"\ttenant_id\x18\x02 \x01(\x04R\btenantId\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\x04R\x05after\x12,\n" +
-	"\x06writes\x18\x04 \x03(\v2\x14.driftproof.v1.WriteR\x06writes\"Y\n" +
+	"\x06writes\x18\x04 \x03(\v2\x14.driftproof.v1.WriteR\x06writes\x12(\n" +
+	"\rfirst_attempt\x18\x14 \x01(\x04H\x00R\ffirstAttempt\x88\x01\x01B\x10\n" +
+	"\x0e_first_attempt\"Y\n" +
 	"\vWriteResult\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\tR\x04code\x12\x18\n" +
@@ -7658,16 +7840,18 @@ const file_api_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x04_ttlB\r\n" +
 	"\v_expires_atB\x06\n" +
 	"\x04_addB\b\n" +
-	"\x06_floor\"\xb9\x01\n" +
+	"\x06_floor\"\xf5\x01\n" +
 	"\x12WriteAtomicRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1b\n" +
 	"\ttenant_id\x18\x02 \x01(\x04R\btenantId\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\x04R\x05after\x12/\n" +
 	"\x05items\x18\x04 \x03(\v2\x19.driftproof.v1.AtomicItemR\x05items\x12'\n" +
-	"\x0fidempotency_key\x18\x06 \x01(\tR\x0eidempotencyKey\"2\n" +
+	"\x0fidempotency_key\x18\x06 \x01(\tR\x0eidempotencyKey\x12(\n" +
+	"\rfirst_attempt\x18\x14 \x01(\x04H\x00R\ffirstAttempt\x88\x01\x01B\x10\n" +
+	"\x0e_first_attempt\"2\n" +
 	"\bKeyRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"\xb4\x02\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\xf0\x02\n" +
 	"\x0fTransactRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1b\n" +
 	"\ttenant_id\x18\x02 \x01(\x04R\btenantId\x12\x14\n" +
@@ -7677,7 +7861,9 @@ const file_api_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x0eread_timestamp\x18\a \x01(\x04R\rreadTimestamp\x12\x1b\n" +
 	"\tread_keys\x18\b \x03(\fR\breadKeys\x128\n" +
 	"\vread_ranges\x18\t \x03(\v2\x17.driftproof.v1.KeyRangeR\n" +
-	"readRanges\"1\n" +
+	"readRanges\x12(\n" +
+	"\rfirst_attempt\x18\x14 \x01(\x04H\x00R\ffirstAttempt\x88\x01\x01B\x10\n" +
+	"\x0e_first_attempt\"1\n" +
 	"\aCounter\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value\"d\n" +
@@ -7907,12 +8093,15 @@ const file_api_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\tretention\x18\x03 \x01(\tR\tretention\"J\n" +
 	"\x13GetRetentionRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1b\n" +
-	"\ttenant_id\x18\x02 \x01(\x04R\btenantId\"\x98\x01\n" +
+	"\ttenant_id\x18\x02 \x01(\x04R\btenantId\"\xfd\x01\n" +
 	"\x13SetRetentionRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1b\n" +
 	"\ttenant_id\x18\x02 \x01(\x04R\btenantId\x12\x1c\n" +
 	"\tretention\x18\x03 \x01(\tR\tretention\x12.\n" +
-	"\x13delete_old_versions\x18\x04 \x01(\bR\x11deleteOldVersions\"V\n" +
+	"\x13delete_old_versions\x18\x04 \x01(\bR\x11deleteOldVersions\x12(\n" +
+	"\rfirst_attempt\x18\x14 \x01(\x04H\x00R\ffirstAttempt\x88\x01\x01\x12'\n" +
+	"\x0fidempotency_key\x18\x15 \x01(\tR\x0eidempotencyKeyB\x10\n" +
+	"\x0e_first_attempt\"V\n" +
 	"\rLocateRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1b\n" +
 	"\ttenant_id\x18\x02 \x01(\x04R\btenantId\x12\x10\n" +
@@ -7930,16 +8119,19 @@ const file_api_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x16estimated_stored_bytes\x18\x06 \x01(\x04R\x14estimatedStoredBytes\"G\n" +
 	"\x10GetLimitsRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1b\n" +
-	"\ttenant_id\x18\x02 \x01(\x04R\btenantId\"\xa8\x02\n" +
+	"\ttenant_id\x18\x02 \x01(\x04R\btenantId\"\x8d\x03\n" +
 	"\x10SetLimitsRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1b\n" +
 	"\ttenant_id\x18\x02 \x01(\x04R\btenantId\x127\n" +
 	"\x15operations_per_second\x18\x03 \x01(\x01H\x00R\x13operationsPerSecond\x88\x01\x01\x128\n" +
 	"\x16write_bytes_per_second\x18\x04 \x01(\x04H\x01R\x13writeBytesPerSecond\x88\x01\x01\x12&\n" +
-	"\fstored_bytes\x18\x05 \x01(\x04H\x02R\vstoredBytes\x88\x01\x01B\x18\n" +
+	"\fstored_bytes\x18\x05 \x01(\x04H\x02R\vstoredBytes\x88\x01\x01\x12(\n" +
+	"\rfirst_attempt\x18\x14 \x01(\x04H\x03R\ffirstAttempt\x88\x01\x01\x12'\n" +
+	"\x0fidempotency_key\x18\x15 \x01(\tR\x0eidempotencyKeyB\x18\n" +
 	"\x16_operations_per_secondB\x19\n" +
 	"\x17_write_bytes_per_secondB\x0f\n" +
-	"\r_stored_bytes\"\x13\n" +
+	"\r_stored_bytesB\x10\n" +
+	"\x0e_first_attempt\"\x13\n" +
 	"\x11ListLimitsRequest\"C\n" +
 	"\x12ListLimitsResponse\x12-\n" +
 	"\x06limits\x18\x01 \x03(\v2\x15.driftproof.v1.LimitsR\x06limits\"\xd6\x01\n" +
@@ -8019,18 +8211,25 @@ const file_api_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1b\n" +
 	"\tshard_ids\x18\x03 \x03(\x04R\bshardIds\x12\x16\n" +
 	"\x06remedy\x18\x04 \x01(\tR\x06remedy\x12\x18\n" +
-	"\acommand\x18\x05 \x01(\tR\acommand\"\xb1\x01\n" +
+	"\acommand\x18\x05 \x01(\tR\acommand\"\xc6\x02\n" +
 	"\x12StartBackupRequest\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12*\n" +
 	"\x0eflush_interval\x18\x02 \x01(\tH\x00R\rflushInterval\x88\x01\x01\x12\x17\n" +
 	"\x04keep\x18\x03 \x01(\tH\x01R\x04keep\x88\x01\x01\x12\x1c\n" +
-	"\amax_lag\x18\x04 \x01(\tH\x02R\x06maxLag\x88\x01\x01B\x11\n" +
+	"\amax_lag\x18\x04 \x01(\tH\x02R\x06maxLag\x88\x01\x01\x12.\n" +
+	"\x13delete_old_versions\x18\x05 \x01(\bR\x11deleteOldVersions\x12(\n" +
+	"\rfirst_attempt\x18\x14 \x01(\x04H\x03R\ffirstAttempt\x88\x01\x01\x12'\n" +
+	"\x0fidempotency_key\x18\x15 \x01(\tR\x0eidempotencyKeyB\x11\n" +
 	"\x0f_flush_intervalB\a\n" +
 	"\x05_keepB\n" +
 	"\n" +
-	"\b_max_lag\"\x18\n" +
-	"\x16GetBackupStatusRequest\"\x13\n" +
-	"\x11StopBackupRequest\"b\n" +
+	"\b_max_lagB\x10\n" +
+	"\x0e_first_attempt\"\x18\n" +
+	"\x16GetBackupStatusRequest\"x\n" +
+	"\x11StopBackupRequest\x12(\n" +
+	"\rfirst_attempt\x18\x14 \x01(\x04H\x00R\ffirstAttempt\x88\x01\x01\x12'\n" +
+	"\x0fidempotency_key\x18\x15 \x01(\tR\x0eidempotencyKeyB\x10\n" +
+	"\x0e_first_attempt\"b\n" +
 	"\fBackupWindow\x12'\n" +
 	"\x0frestorable_from\x18\x01 \x01(\x04R\x0erestorableFrom\x12)\n" +
 	"\x10restorable_until\x18\x02 \x01(\x04R\x0frestorableUntil\"\xcc\x02\n" +
@@ -8370,6 +8569,7 @@ func file_api_driftproof_v1_driftproof_proto_init() {
 	file_api_driftproof_v1_driftproof_proto_msgTypes[1].OneofWrappers = []any{}
 	file_api_driftproof_v1_driftproof_proto_msgTypes[7].OneofWrappers = []any{}
 	file_api_driftproof_v1_driftproof_proto_msgTypes[10].OneofWrappers = []any{}
+	file_api_driftproof_v1_driftproof_proto_msgTypes[13].OneofWrappers = []any{}
 	file_api_driftproof_v1_driftproof_proto_msgTypes[15].OneofWrappers = []any{}
 	file_api_driftproof_v1_driftproof_proto_msgTypes[17].OneofWrappers = []any{}
 	file_api_driftproof_v1_driftproof_proto_msgTypes[23].OneofWrappers = []any{}
@@ -8377,7 +8577,10 @@ func file_api_driftproof_v1_driftproof_proto_init() {
 	file_api_driftproof_v1_driftproof_proto_msgTypes[29].OneofWrappers = []any{}
 	file_api_driftproof_v1_driftproof_proto_msgTypes[30].OneofWrappers = []any{}
 	file_api_driftproof_v1_driftproof_proto_msgTypes[32].OneofWrappers = []any{}
+	file_api_driftproof_v1_driftproof_proto_msgTypes[33].OneofWrappers = []any{}
 	file_api_driftproof_v1_driftproof_proto_msgTypes[36].OneofWrappers = []any{}
+	file_api_driftproof_v1_driftproof_proto_msgTypes[37].OneofWrappers = []any{}
+	file_api_driftproof_v1_driftproof_proto_msgTypes[39].OneofWrappers = []any{}
 	file_api_driftproof_v1_driftproof_proto_msgTypes[42].OneofWrappers = []any{}
 	file_api_driftproof_v1_driftproof_proto_msgTypes[44].OneofWrappers = []any{}
 	file_api_driftproof_v1_driftproof_proto_msgTypes[46].OneofWrappers = []any{}
@@ -8386,9 +8589,11 @@ func file_api_driftproof_v1_driftproof_proto_init() {
 	file_api_driftproof_v1_driftproof_proto_msgTypes[54].OneofWrappers = []any{}
 	file_api_driftproof_v1_driftproof_proto_msgTypes[57].OneofWrappers = []any{}
 	file_api_driftproof_v1_driftproof_proto_msgTypes[63].OneofWrappers = []any{}
+	file_api_driftproof_v1_driftproof_proto_msgTypes[72].OneofWrappers = []any{}
 	file_api_driftproof_v1_driftproof_proto_msgTypes[77].OneofWrappers = []any{}
 	file_api_driftproof_v1_driftproof_proto_msgTypes[81].OneofWrappers = []any{}
 	file_api_driftproof_v1_driftproof_proto_msgTypes[90].OneofWrappers = []any{}
+	file_api_driftproof_v1_driftproof_proto_msgTypes[92].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

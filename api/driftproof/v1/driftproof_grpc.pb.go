@@ -167,7 +167,7 @@ type DriftproofClient interface {
 	StartBackup(ctx context.Context, in *StartBackupRequest, opts ...grpc.CallOption) (*BackupStatus, error)
 	// Returns the state of the continuous backup, and its restorable windows.
 	GetBackupStatus(ctx context.Context, in *GetBackupStatusRequest, opts ...grpc.CallOption) (*BackupStatus, error)
-	// Stops the continuous backup, and deletes nothing. A repeat succeeds.
+	// Stops the continuous backup, and deletes nothing. It also succeeds if none is running.
 	StopBackup(ctx context.Context, in *StopBackupRequest, opts ...grpc.CallOption) (*BackupStatus, error)
 	// Returns a tenant's limits.
 	GetLimits(ctx context.Context, in *GetLimitsRequest, opts ...grpc.CallOption) (*Limits, error)
@@ -735,7 +735,7 @@ type DriftproofServer interface {
 	StartBackup(context.Context, *StartBackupRequest) (*BackupStatus, error)
 	// Returns the state of the continuous backup, and its restorable windows.
 	GetBackupStatus(context.Context, *GetBackupStatusRequest) (*BackupStatus, error)
-	// Stops the continuous backup, and deletes nothing. A repeat succeeds.
+	// Stops the continuous backup, and deletes nothing. It also succeeds if none is running.
 	StopBackup(context.Context, *StopBackupRequest) (*BackupStatus, error)
 	// Returns a tenant's limits.
 	GetLimits(context.Context, *GetLimitsRequest) (*Limits, error)

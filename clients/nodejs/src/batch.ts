@@ -1,6 +1,7 @@
 import { type Fields, formatBody } from "./encoding.js";
 import { combineAttempts, DriftproofError, isRetryable } from "./errors.js";
-import { decodeError } from "./results.js";
+import { FirstAttempt } from "./first-attempt.js";
+import { type Document, decodeError } from "./results.js";
 import type { Backoff, Request, Response, Session } from "./session.js";
 
 /**
@@ -14,12 +15,13 @@ export async function sendBatch(
   backoff: Backoff,
 ): Promise<(bigint | DriftproofError)[]> {
   const results: (bigint | DriftproofError)[] = [];
+  const firstAttempt = new FirstAttempt(session.timestamp);
   let pending = writes.map((fields, index) => ({ fields, index, mayBeApplied: false }));
   for (;;) {
     let response: Response;
     try {
       const body = formatBody({ writes: pending.map((write) => write.fields) });
-      response = await session.sendAttempts({ ...request, body, isWrite: true }, backoff);
+      response = await session.sendAttempts({ ...request, body, isWrite: true, firstAttempt }, backoff);
     } catch (error) {
       if (!(error instanceof DriftproofError) || results.length === 0) {
         throw error;
@@ -43,6 +45,11 @@ export async function sendBatch(
     if (pending.length === 0 || !(await backoff.waitForRetry())) {
       return results;
     }
-    session.leaveNode(response.node);
+    if (documents.some((document: Document) => document.code === "stale_attempt")) {
+      const mayBeApplied = pending.some((write) => write.mayBeApplied);
+      firstAttempt.renew(session.timestamp, mayBeApplied);
+    } else {
+      session.leaveNode(response.node);
+    }
   }
 }

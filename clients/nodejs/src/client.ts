@@ -76,7 +76,7 @@ export class Client extends Scope {
 
   async createTenant(name: string, options: CreateTenantOptions = {}): Promise<Tenant> {
     const body = { ...encodeOptions(options, ["groupDelimiter", "groupDepth"]), name: requireType("name", name, "string") };
-    return this.#decodeTenant(await this.session.fetchDocument({ ...this.makeRequest("POST", "/tenants", {}, body), isWrite: true }));
+    return this.#decodeTenant(await this.session.sendWrite(this.makeRequest("POST", "/tenants", {}, body)));
   }
 
   async listTenants(options: ListTenantsOptions = {}): Promise<Tenant[]> {
@@ -87,7 +87,7 @@ export class Client extends Scope {
   /** Deletes the tenant with all its keys, and returns the timestamp. */
   async deleteTenant(name: string, tenantId: bigint): Promise<bigint> {
     const request = this.makeRequest("DELETE", `/tenants${formatPathSegment("name", name)}`, { id: encodeDecimal("tenantId", tenantId) });
-    return BigInt((await this.session.fetchDocument({ ...request, isWrite: true })).deleted_at);
+    return BigInt((await this.session.sendWrite(request)).deleted_at);
   }
 
   /** Like Tenant.watch, for all tenants. */

@@ -1,4 +1,4 @@
-const RETRYABLE_CODES = new Set(["overloaded", "unavailable", "ceiling_exhausted", "clock_skew", "outcome_unknown"]);
+const RETRYABLE_CODES = new Set(["overloaded", "unavailable", "ceiling_exhausted", "clock_skew", "outcome_unknown", "stale_attempt"]);
 // A node gives these only if no attempt with the same idempotency key has been applied, or can still be.
 const CONCLUSIVE_CODES = new Set(["condition_failed", "conflict"]);
 

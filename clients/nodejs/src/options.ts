@@ -7,7 +7,7 @@ export interface ClientOptions {
   /** It is read again when its token is refused. */
   tokenFile?: string | undefined;
   caFile?: string | undefined;
-  /** A request is repeated for this long, 15,000 by default. It must be below the cluster's retention. Each attempt gets a third of it. */
+  /** A request is repeated for this long, 15,000 by default. Each attempt gets a third of it. */
   timeoutMs?: number | undefined;
 }
 

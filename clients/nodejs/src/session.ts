@@ -1,4 +1,4 @@
-import { randomInt } from "node:crypto";
+import { randomInt, randomUUID } from "node:crypto";
 import { readFileSync } from "node:fs";
 import type http from "node:http";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -7,6 +7,7 @@ import { CallQueue } from "./call-queue.js";
 import type { Node } from "./connections.js";
 import { encodeHeaderValue, type Fields, formatQuery } from "./encoding.js";
 import { combineAttempts, DriftproofError, isRetryable } from "./errors.js";
+import { FirstAttempt } from "./first-attempt.js";
 import { type Document, decodeError } from "./results.js";
 
 /** Further calls wait, which bounds the connections. A watch does not count. */
@@ -32,6 +33,7 @@ export interface Request {
   isWrite?: boolean;
   /** It is set for a write that a repeat would apply again. */
   isUnrepeatable?: boolean;
+  firstAttempt?: FirstAttempt;
 }
 
 export interface Response {
@@ -118,6 +120,15 @@ export class Session {
     return JSON.parse((await this.sendRequest(request)).body.toString());
   }
 
+  /** Every attempt has the same key, so a repeat returns the first result. */
+  async sendWrite(request: Request, idempotencyKey: string = randomUUID()): Promise<Document> {
+    const headers = { ...request.headers, "Idempotency-Key": idempotencyKey };
+    const response = await this.runCall(request, (backoff) =>
+      this.sendAttempts({ ...request, headers, isWrite: true, firstAttempt: new FirstAttempt(this.timestamp) }, backoff),
+    );
+    return JSON.parse(response.body.toString());
+  }
+
   sendRequest(request: Request): Promise<Response> {
     return this.runCall(request, (backoff) => this.sendAttempts(request, backoff));
   }
@@ -153,6 +164,9 @@ export class Session {
           throw error;
         }
         mayBeApplied ||= request.isWrite === true && error.code === "outcome_unknown";
+        if (error.code === "stale_attempt") {
+          request.firstAttempt?.renew(this.timestamp, mayBeApplied);
+        }
         if (!(await this.#prepareRetry(error, node, token, backoff)) || (mayBeApplied && request.isUnrepeatable)) {
           throw combineAttempts(error, mayBeApplied);
         }
@@ -203,7 +217,9 @@ export class Session {
     if (!isRetryable(error) || this.#isClosed) {
       return false;
     }
-    this.leaveNode(node);
+    if (error.code !== "stale_attempt") {
+      this.leaveNode(node);
+    }
     return backoff.waitForRetry();
   }
 
@@ -217,6 +233,7 @@ export class Session {
     const headers = {
       ...request.headers,
       "Driftproof-After": String(this.timestamp),
+      ...(request.firstAttempt && { "Driftproof-First-Attempt": String(request.firstAttempt.timestamp) }),
       ...(this.#token && { Authorization: `Bearer ${this.#token}` }),
     };
     const started = node.startRequest({ method: request.method, path, headers });

@@ -17,7 +17,7 @@ import type { Key } from "./options.js";
 import type { Commit, Document, Event, Item, Page, RangeDeletion, TransactionResult, Usage } from "./results.js";
 import { decodeCommit, decodeItem, decodePage, makeItem, parseOptionalDecimal } from "./results.js";
 import { Scope } from "./scope.js";
-import type { Request, Session } from "./session.js";
+import type { Session } from "./session.js";
 import { runTransaction, type Transaction, type TransactionStore } from "./transaction.js";
 import { watchEvents } from "./watch.js";
 
@@ -185,19 +185,14 @@ export class Tenant extends Scope {
       ...(requiresAbsence === true && { "If-None-Match": "*" }),
     };
     const request = { ...this.makeRequest(method, `/keys${formatPathSegment("key", key)}`, query), body: value, headers };
-    return BigInt((await this.#sendWrite(request, idempotencyKey?.toString())).timestamp);
+    return BigInt((await this.session.sendWrite(request, idempotencyKey?.toString())).timestamp);
   }
 
   async #commitItems(suffix: string, items: Fields[], fields: Fields): Promise<Commit> {
     const { idempotency_key: idempotencyKey, ...reads } = fields;
     const request = this.makeRequest("POST", suffix, {}, { ...reads, items });
     return decodeCommit(
-      await (items.length > 0 ? this.#sendWrite(request, idempotencyKey?.toString()) : this.session.fetchDocument(request)),
+      await (items.length > 0 ? this.session.sendWrite(request, idempotencyKey?.toString()) : this.session.fetchDocument(request)),
     );
-  }
-
-  #sendWrite(request: Request, idempotencyKey: string = randomUUID()): Promise<Document> {
-    // Every attempt has the same key, so a repeat returns the first result.
-    return this.session.fetchDocument({ ...request, headers: { ...request.headers, "Idempotency-Key": idempotencyKey }, isWrite: true });
   }
 }

@@ -5,26 +5,27 @@ import json
 
 from ._encoding import Fields, format_body
 from ._errors import DriftproofError, combine_attempts, is_retryable
+from ._first_attempt import FirstAttempt
 from ._results import decode_error
 from ._session import Backoff, Request, Session
 
 
 def send_batch(session: Session, request: Request, writes: list[Fields]) -> list[int | DriftproofError]:
     """Each of writes has an idempotency key. A node refuses all that follow an unfinished write of their key, so the order is kept."""
-    backoff = Backoff(session.timeout_seconds)
+    backoff, first_attempt = Backoff(session.timeout_seconds), FirstAttempt(session.timestamp)
     results: dict[int, int | DriftproofError] = {}
     pending_indexes = list(range(len(writes)))
     unknown_indexes: set[int] = set()
     while True:
         body = format_body({"writes": [writes[index] for index in pending_indexes]})
         try:
-            response = session.send_request(dataclasses.replace(request, body=body, is_write=True), backoff)
+            response = session.send_request(dataclasses.replace(request, body=body, is_write=True, first_attempt=first_attempt), backoff)
         except DriftproofError as error:
             if not results:
                 raise
             results |= {index: combine_attempts(error, index in unknown_indexes) for index in pending_indexes}
             break
-        sent_indexes, pending_indexes = pending_indexes, []
+        sent_indexes, pending_indexes, retried_codes = pending_indexes, [], set()
         for index, result in zip(sent_indexes, json.loads(response.body)["results"], strict=True):
             if "code" not in result:
                 results[index] = int(result["timestamp"])
@@ -35,7 +36,11 @@ def send_batch(session: Session, request: Request, writes: list[Fields]) -> list
             results[index] = combine_attempts(failure, index in unknown_indexes)
             if is_retryable(failure):
                 pending_indexes.append(index)
+                retried_codes.add(failure.code)
         if not pending_indexes or not backoff.wait_for_retry():
             break
-        session.leave_node(response.node)
+        if "stale_attempt" in retried_codes:
+            first_attempt.renew(session.timestamp, bool(unknown_indexes))
+        else:
+            session.leave_node(response.node)
     return [results[index] for index in range(len(writes))]

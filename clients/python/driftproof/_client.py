@@ -22,7 +22,7 @@ class Client(Scope):
     """One session with a cluster. Make one for each process, and share it between threads. Its snapshots hold all tenants.
 
     urls are those of the nodes' HTTP ports. token_file is read again when its token is refused.
-    A request is repeated until timeout, which must be below the cluster's retention. Each attempt gets a third of it.
+    A request is repeated until timeout. Each attempt gets a third of it.
     """
 
     def __init__(
@@ -75,9 +75,7 @@ class Client(Scope):
 
     def create_tenant(self, name: str, **options: Unpack[CreateTenantOptions]) -> Tenant:
         body = encode_options(options, CreateTenantOptions) | {"name": require_type("name", name, str)}
-        request = self._make_request("POST", "/tenants", body=body)
-        request.is_write = True
-        return self._decode_tenant(self._session.fetch_document(request))
+        return self._decode_tenant(self._session.send_write(self._make_request("POST", "/tenants", body=body)))
 
     def list_tenants(self, **options: Unpack[ListTenantsOptions]) -> list[Tenant]:
         document = self._session.fetch_document(self._make_request("GET", "/tenants", encode_options(options, ListTenantsOptions)))
@@ -87,8 +85,7 @@ class Client(Scope):
         """Delete the tenant with all its keys, and return the timestamp."""
         query = {"id": encode_decimal("tenant_id", tenant_id)}
         request = self._make_request("DELETE", "/tenants" + format_path_segment("name", name), query)
-        request.is_write = True
-        return int(self._session.fetch_document(request)["deleted_at"])
+        return int(self._session.send_write(request)["deleted_at"])
 
     def watch(self, **options: Unpack[ClusterWatchOptions]) -> Generator[Event, None, None]:
         """Like Tenant.watch, for all tenants."""

@@ -1,6 +1,6 @@
 """The error of all operations, and what each code means for a repeat."""
 
-_RETRYABLE_CODES = {"overloaded", "unavailable", "ceiling_exhausted", "clock_skew", "outcome_unknown"}
+_RETRYABLE_CODES = {"overloaded", "unavailable", "ceiling_exhausted", "clock_skew", "outcome_unknown", "stale_attempt"}
 # A node gives these only if no attempt with the same idempotency key has been applied, or can still be.
 _CONCLUSIVE_CODES = {"condition_failed", "conflict"}
 

@@ -5,6 +5,7 @@ import http.client
 import json
 import os
 import random
+import secrets
 import threading
 import time
 from collections.abc import Generator, Iterator
@@ -15,6 +16,7 @@ from typing import Any
 from ._connections import Node
 from ._encoding import Fields, encode_header_value, format_query
 from ._errors import DriftproofError, combine_attempts, is_retryable
+from ._first_attempt import FirstAttempt
 from ._results import decode_error
 
 _MIN_DELAY_SECONDS, _MAX_DELAY_SECONDS = 0.002, 0.5
@@ -35,6 +37,7 @@ class Request:
     is_write: bool = False
     # It is false for a write that a repeat would apply again.
     is_idempotent: bool = True
+    first_attempt: FirstAttempt | None = None
 
 
 @dataclass(slots=True)
@@ -98,6 +101,12 @@ class Session:
     def fetch_document(self, request: Request) -> Any:
         return json.loads(self.send_request(request).body)
 
+    def send_write(self, request: Request, idempotency_key: str | None = None) -> Any:
+        """Every attempt has the same key, so a repeat returns the first result."""
+        request.headers["Idempotency-Key"] = idempotency_key or make_idempotency_key()
+        request.is_write, request.first_attempt = True, FirstAttempt(self.timestamp)
+        return self.fetch_document(request)
+
     def send_request(self, request: Request, backoff: Backoff | None = None) -> Response:
         backoff = backoff or Backoff(self.timeout_seconds)
         may_be_applied = False
@@ -108,6 +117,8 @@ class Session:
                     return Response(node, response.headers, response.read(), may_be_applied)
             except DriftproofError as error:
                 may_be_applied |= request.is_write and error.code == "outcome_unknown"
+                if error.code == "stale_attempt" and request.first_attempt:
+                    request.first_attempt.renew(self.timestamp, may_be_applied)
                 if not self._prepare_retry(error, node, token, backoff) or (may_be_applied and not request.is_idempotent):
                     raise combine_attempts(error, may_be_applied) from error.__cause__
 
@@ -135,7 +146,8 @@ class Session:
             return self._token != token and backoff.wait_for_retry()
         if not is_retryable(error) or self._is_closed:
             return False
-        self.leave_node(node)
+        if error.code != "stale_attempt":
+            self.leave_node(node)
         return backoff.wait_for_retry()
 
     @contextlib.contextmanager
@@ -146,6 +158,8 @@ class Session:
         timeout_seconds = max(0.001, self.timeout_seconds * _ATTEMPT_SHARE)
         target = f"{request.path}?{format_query(request.query | {'timeout': f'{timeout_seconds:.3f}s'})}"
         headers = request.headers | {"Driftproof-After": str(self.timestamp)}
+        if request.first_attempt:
+            headers["Driftproof-First-Attempt"] = str(request.first_attempt.timestamp)
         if token:
             headers["Authorization"] = f"Bearer {token}"
         failure_code = "unavailable"
@@ -175,6 +189,10 @@ class Session:
     def _require_open(self) -> None:
         if self._is_closed:
             raise DriftproofError("unavailable", "the client is closed")
+
+
+def make_idempotency_key() -> str:
+    return secrets.token_urlsafe(16)
 
 
 def _read_token(path: Path) -> str:

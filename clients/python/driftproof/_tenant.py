@@ -1,6 +1,5 @@
 """The operations on one tenant's keys."""
 
-import secrets
 from collections.abc import Callable, Generator, Iterator, Sequence
 from typing import Any, Unpack
 
@@ -24,7 +23,7 @@ from ._results import (
     parse_optional_decimal,
 )
 from ._scope import Scope
-from ._session import Request, Session
+from ._session import Session, make_idempotency_key
 from ._transaction import Transaction, TransactionStore, run_transaction
 from ._watch import watch_events
 
@@ -91,7 +90,7 @@ class Tenant(Scope):
 
     def write_batch(self, writes: Sequence[BatchWrite]) -> list[int | DriftproofError]:
         """Apply up to 1,000 writes independently, and return the timestamp or the error of each. Check them all."""
-        keyed_writes = [{"idempotency_key": _make_idempotency_key()} | write for write in encode_list("writes", writes, BatchWrite)]
+        keyed_writes = [{"idempotency_key": make_idempotency_key()} | write for write in encode_list("writes", writes, BatchWrite)]
         return send_batch(self._session, self._make_request("POST", "/write-batch"), keyed_writes)
 
     def write_atomic(self, items: Sequence[WriteItem], **options: Unpack[_options.RepeatOptions]) -> int:
@@ -153,19 +152,11 @@ class Tenant(Scope):
             headers["If-None-Match"] = "*"
         request = self._make_request(method, "/keys" + format_path_segment("key", key), fields)
         request.body, request.headers = value, headers
-        return int(self._send_write(request, idempotency_key)["timestamp"])
+        return int(self._session.send_write(request, idempotency_key)["timestamp"])
 
     def _commit_items(self, suffix: str, fields: Fields) -> Commit:
         idempotency_key = fields.pop("idempotency_key", None)
         request = self._make_request("POST", suffix, body=fields)
-        return decode_commit(self._send_write(request, idempotency_key) if fields["items"] else self._session.fetch_document(request))
-
-    def _send_write(self, request: Request, idempotency_key: str | None) -> Any:
-        # Every attempt has the same key, so a repeat returns the first result.
-        request.headers["Idempotency-Key"] = idempotency_key or _make_idempotency_key()
-        request.is_write = True
-        return self._session.fetch_document(request)
-
-
-def _make_idempotency_key() -> str:
-    return secrets.token_urlsafe(16)
+        if not fields["items"]:
+            return decode_commit(self._session.fetch_document(request))
+        return decode_commit(self._session.send_write(request, idempotency_key))

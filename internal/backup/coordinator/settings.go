@@ -28,50 +28,71 @@ const (
 
 // Change starts the backup after it has checked the store and the nodes, or stops it.
 func (c *Coordinator) Change(ctx context.Context, origin catalog.Origin, request *wire.ChangeBackupRequest) (*wire.BackupStatus, error) {
-	settings, storedUntil, prepareErr := request.GetSettings(), uint64(0), error(nil)
-	if settings != nil {
-		settings, storedUntil, prepareErr = c.prepareStart(ctx, settings)
+	var start catalog.BackupStart
+	if request.GetSettings() != nil {
+		start = c.prepareStart(ctx, request)
 	}
-	if err := c.Catalog.ChangeBackup(ctx, origin, settings, storedUntil, prepareErr); err != nil {
+	if err := c.Catalog.ChangeBackup(ctx, origin, start); err != nil {
 		return nil, err
 	}
-	if settings != nil {
-		c.Logger.Info("the continuous backup was started", "url", settings.Url, "flush_interval", time.Duration(settings.FlushIntervalNs).String(),
-			"keep", time.Duration(settings.KeepNs).String(), "max_lag", time.Duration(settings.MaxLagNs).String())
-	} else if request.GetSettings() == nil {
+	status := c.GetStatus()
+	if settings := status.GetSettings(); start != nil {
+		c.Logger.Info("the continuous backup was started", "url", settings.GetUrl(), "flush_interval", time.Duration(settings.GetFlushIntervalNs()).String(),
+			"keep", time.Duration(settings.GetKeepNs()).String(), "max_lag", time.Duration(settings.GetMaxLagNs()).String())
+	} else {
 		c.Logger.Info("the continuous backup was stopped")
 	}
-	return c.GetStatus(), nil
+	return status, nil
 }
 
-// prepareStart returns the complete settings, and the end of the store's newest manifest.
-func (c *Coordinator) prepareStart(ctx context.Context, requested *wire.BackupSettings) (_ *wire.BackupSettings, storedUntil uint64, _ error) {
-	location, err := objectstore.ParseURL(requested.Url)
-	if err != nil {
-		return nil, 0, wire.InvalidArgumentf("%v", err)
+// prepareStart probes the store. Its result reports any failure, so that the repeat of a start that succeeded does not fail.
+// The record may change during the probe, so only the result reads the settings that the request omits.
+func (c *Coordinator) prepareStart(ctx context.Context, request *wire.ChangeBackupRequest) catalog.BackupStart {
+	url, latest, err := c.probeStart(ctx, request)
+	return func(record *wire.BackupRecord) (*wire.BackupSettings, uint64, error) {
+		if err != nil {
+			return nil, 0, err
+		}
+		settings, err := mergeSettings(request, url, record, latest.KeepNs)
+		return settings, latest.Until, err
 	}
-	record, previous := c.Catalog.GetBackup(), &wire.BackupSettings{}
-	if record.GetSettings().GetUrl() == location.String() {
+}
+
+// probeStart returns the normalized URL, and the store's newest manifest. It does not touch the store for an invalid request.
+func (c *Coordinator) probeStart(ctx context.Context, request *wire.ChangeBackupRequest) (url string, latest *archive.Manifest, _ error) {
+	location, err := objectstore.ParseURL(request.Settings.Url)
+	if err != nil {
+		return "", nil, wire.InvalidArgumentf("%v", err)
+	}
+	url, record := location.String(), c.Catalog.GetBackup()
+	_, err = mergeSettings(request, url, record, 0)
+	if err := cmp.Or(err, catalog.CheckBackupStart(record, c.Catalog.GetClusterVersion().Active, url)); err != nil {
+		return "", nil, err
+	}
+	if latest, err = c.probeStore(ctx, url); err != nil {
+		return "", nil, wire.Errorf(wire.Code_CODE_CONDITION_FAILED, "the backup to %s was not started: %v", url, err)
+	}
+	return url, latest, nil
+}
+
+// mergeSettings completes request from record or, if that is of another URL, from storedKeepNs, the keep of the store's newest manifest.
+func mergeSettings(request *wire.ChangeBackupRequest, url string, record *wire.BackupRecord, storedKeepNs int64) (*wire.BackupSettings, error) {
+	requested, previous := request.Settings, &wire.BackupSettings{KeepNs: storedKeepNs}
+	if record.GetSettings().GetUrl() == url {
 		previous = record.Settings
 	}
 	settings := &wire.BackupSettings{
-		Url: location.String(), FlushIntervalNs: cmp.Or(requested.FlushIntervalNs, previous.FlushIntervalNs, int64(DefaultFlushInterval)),
-		KeepNs: cmp.Or(requested.KeepNs, previous.KeepNs), MaxLagNs: cmp.Or(requested.MaxLagNs, previous.MaxLagNs, int64(DefaultMaxLag)),
+		Url: url, FlushIntervalNs: cmp.Or(requested.FlushIntervalNs, previous.FlushIntervalNs, int64(DefaultFlushInterval)),
+		KeepNs: cmp.Or(requested.KeepNs, previous.KeepNs, int64(DefaultKeep)), MaxLagNs: cmp.Or(requested.MaxLagNs, previous.MaxLagNs, int64(DefaultMaxLag)),
 	}
-	err = cmp.Or(checkDuration("flush_interval", settings.FlushIntervalNs, minFlushInterval, maxFlushInterval),
-		checkDuration("keep", cmp.Or(settings.KeepNs, int64(DefaultKeep)), minDuration, maxDuration),
-		checkDuration("max_lag", settings.MaxLagNs, max(minDuration, 2*time.Duration(settings.FlushIntervalNs)), maxDuration),
-		catalog.CheckBackupStart(record, c.Catalog.GetClusterVersion().Active, settings.Url))
-	if err != nil {
-		return nil, 0, err
+	err := cmp.Or(checkDuration("flush_interval", settings.FlushIntervalNs, minFlushInterval, maxFlushInterval),
+		checkDuration("keep", settings.KeepNs, minDuration, maxDuration),
+		checkDuration("max_lag", settings.MaxLagNs, max(minDuration, 2*time.Duration(settings.FlushIntervalNs)), maxDuration))
+	if err == nil && settings.KeepNs < previous.KeepNs && !request.DeleteOldVersions {
+		err = wire.Errorf(wire.Code_CODE_CONDITION_FAILED, "lowering keep from %v to %v permanently deletes the older part of the backup at %s; "+
+			"nothing was changed; to confirm, pass delete_old_versions, or --delete-old-versions in the CLI", time.Duration(previous.KeepNs), time.Duration(settings.KeepNs), url)
 	}
-	latest, err := c.probeStore(ctx, settings.Url)
-	if err != nil {
-		return nil, 0, wire.Errorf(wire.Code_CODE_CONDITION_FAILED, "the backup to %s was not started: %v", settings.Url, err)
-	}
-	// The default could prune what an earlier start was told to keep.
-	settings.KeepNs = cmp.Or(settings.KeepNs, latest.KeepNs, int64(DefaultKeep))
-	return settings, latest.Until, nil
+	return settings, err
 }
 
 func checkDuration(name string, nanoseconds int64, low, high time.Duration) error {

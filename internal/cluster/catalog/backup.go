@@ -33,18 +33,27 @@ func CheckBackupStart(record *wire.BackupRecord, active clusterversion.Version, 
 	return nil
 }
 
-// ChangeBackup starts the backup with settings, or stops it if settings is nil. It applies the request once.
-// A start continues from storedUntil, the end of the store's newest manifest. It fails with prepareErr, unless it is the repeat of one that succeeded.
-func (c *Catalog) ChangeBackup(ctx context.Context, origin Origin, settings *wire.BackupSettings, storedUntil uint64, prepareErr error) error {
+// BackupStart returns the complete settings of a start, given the record in its transaction, which may be nil.
+// The backup continues from storedUntil, the end of the store's newest manifest.
+type BackupStart func(*wire.BackupRecord) (settings *wire.BackupSettings, storedUntil uint64, err error)
+
+// ChangeBackup starts the backup, or stops it if start is nil. It applies the request once.
+func (c *Catalog) ChangeBackup(ctx context.Context, origin Origin, start BackupStart) error {
 	resultKey := makeResultKey(resultChangeBackup, origin.Request)
 	_, err := c.submit(ctx, origin.After, func(t *transaction) error {
+		if t.getItem(resultKey) != nil {
+			return nil
+		}
+		if err := t.admitChange(origin, subjectBackup); err != nil {
+			return err
+		}
 		record := t.root.Backup.CloneVT()
 		switch {
-		case t.getItem(resultKey) != nil:
-			return nil
-		case prepareErr != nil:
-			return prepareErr
-		case settings != nil:
+		case start != nil:
+			settings, storedUntil, err := start(record)
+			if err != nil {
+				return err
+			}
 			if err := CheckBackupStart(record, t.root.ClusterVersion.GetState().Active, settings.Url); err != nil {
 				return err
 			}
@@ -63,7 +72,7 @@ func (c *Catalog) ChangeBackup(ctx context.Context, origin Origin, settings *wir
 		t.root.Backup = record
 		t.putResult(resultKey, &wire.ResultRecord{})
 		return nil
-	}, resultKey)
+	}, resultKey, subjectBackup.makeKey())
 	return err
 }
 

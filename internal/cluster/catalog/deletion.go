@@ -93,6 +93,7 @@ func (c *Catalog) commitDeletion(ctx context.Context, id keyspace.TenantID, mark
 		t.put(deletionKey, deletion)
 		t.removeLimit(deletion.TenantId)
 		t.endTenantRetention(deletion.TenantId)
+		t.recordChange(makeNameSubject(deletion.Name))
 		t.delete(namePrefix + deletion.Name)
 		t.delete(makeIDKey(tenantPrefix, deletion.TenantId))
 		t.putResult(makeResultKey(resultDeleteTenant, keyspace.RequestID(deletion.RequestId)), &wire.ResultRecord{})

@@ -27,6 +27,8 @@ const (
 	historyPrefix    = "history/"    // slot: wire.HistoryRecord
 	shardPrefix      = "shard/"      // ID: wire.Descriptor
 
+	lastChangePrefix = resultPrefix + "last-change/" // subject: an empty wire.ResultRecord, which expires as results do
+
 	namePrefix    = keyspace.TenantNamePrefix  // name: wire.Tenant, whose created_at is 0 in the version that created it
 	tenantPrefix  = keyspace.TenantIndexPrefix // ID: wire.Tenant with only the name
 	groupedPrefix = keyspace.GroupedIDPrefix   // sequence number of an ID that has a key group rule or is not consecutive: wire.Tenant with only that ID

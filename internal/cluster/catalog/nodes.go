@@ -128,13 +128,24 @@ func (c *Catalog) ListNodes(ctx context.Context) ([]*wire.NodeRecord, error) {
 // SetNodeMode applies the request once, so that a delayed attempt cannot undo a later one.
 // It returns the node's record, which is unchanged if the node is retired.
 func (c *Catalog) SetNodeMode(ctx context.Context, origin Origin, id keyspace.NodeID, mode wire.NodeMode) (*wire.NodeRecord, error) {
-	resultKey := makeResultKey(resultSetNodeMode, origin.Request)
-	return c.updateNode(ctx, id, func(t *transaction, stored *wire.NodeRecord) {
-		if !stored.Retired && t.getItem(resultKey) == nil {
+	if err := c.raiseHighWater(ctx, origin.After); err != nil {
+		return nil, err
+	}
+	resultKey, changed := makeResultKey(resultSetNodeMode, origin.Request), makeNodeSubject(uint64(id))
+	var refusal error
+	stored, err := c.updateNode(ctx, id, func(t *transaction, stored *wire.NodeRecord) {
+		if refusal = nil; stored.Retired || t.getItem(resultKey) != nil {
+			return
+		}
+		if refusal = t.admitChange(origin, changed); refusal == nil {
 			stored.Mode = mode
 			t.putResult(resultKey, &wire.ResultRecord{})
 		}
-	}, resultKey)
+	}, resultKey, changed.makeKey())
+	if err != nil {
+		return nil, err
+	}
+	return stored, refusal
 }
 
 // RetireEmptyNode permanently retires a node that no shard lists, if it is still displaced or being decommissioned. It returns the node's record.

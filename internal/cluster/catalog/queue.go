@@ -27,7 +27,7 @@ type update struct {
 	// keys are read in parallel before apply runs.
 	keys []string
 	// apply runs again in each attempt, possibly after an earlier attempt of its own has committed.
-	// It writes nothing if it returns an error.
+	// If it returns an error, it writes nothing but the record of admitChange.
 	apply func(*transaction) error
 	// isDeferred keeps the update from starting a batch.
 	isDeferred bool

@@ -42,12 +42,16 @@ func (c *Catalog) StartRestoreJob(ctx context.Context, origin Origin, options *w
 			job = stored.Jobs[index]
 			return nil
 		}
+		if t.getItem(resultKey) != nil {
+			return wire.Errorf(wire.Code_CODE_OUTCOME_UNKNOWN, "the request has started a restore that is no longer listed")
+		}
+		if err := t.admitChange(origin, subjectRestores); err != nil {
+			return err
+		}
 		switch active, running := t.root.ClusterVersion.GetState().Active, findRunningJob(stored); {
 		case active < clusterversion.Extended:
 			return wire.Errorf(wire.Code_CODE_CONDITION_FAILED, "a restore from a URL needs cluster version %d, but version %d is active: run 'driftproof cluster upgrade'",
 				clusterversion.Extended, active)
-		case t.getItem(resultKey) != nil:
-			return wire.Errorf(wire.Code_CODE_OUTCOME_UNKNOWN, "the request has started a restore that is no longer listed")
 		case running != nil:
 			return wire.Errorf(wire.Code_CODE_CONDITION_FAILED, "restore %d is running; wait for it, or cancel it", running.Id)
 		}
@@ -60,7 +64,7 @@ func (c *Catalog) StartRestoreJob(ctx context.Context, origin Origin, options *w
 		t.putResult(resultKey, &wire.ResultRecord{})
 		c.isRestoreIdle.Store(false)
 		return nil
-	}, restoresKey, resultKey)
+	}, restoresKey, resultKey, subjectRestores.makeKey())
 	if err != nil {
 		return nil, err
 	}

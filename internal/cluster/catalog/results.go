@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/base/hlc"
@@ -23,6 +24,8 @@ type Origin struct {
 	Request keyspace.RequestID
 	// After is the session timestamp. The change commits above it.
 	After hlc.Timestamp
+	// FirstAttempt, unless it is 0, precedes every attempt of the request (N5). It is at most After.
+	FirstAttempt hlc.Timestamp
 	// IsTenantToken limits the request to the tenant ID that it names.
 	IsTenantToken bool
 	// IsReadAllToken limits the snapshots that the request may release.
@@ -55,13 +58,13 @@ func (c *Catalog) ExpireResults(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		var expiredKeys []string
+		var expired []*wire.Item
 		for index, item := range page.Items {
 			if hlc.Timestamp(item.Timestamp) < oldestTimestamp && results[index].RunningNs < oldestRunningNs {
-				expiredKeys = append(expiredKeys, string(item.Key))
+				expired = append(expired, item)
 			}
 		}
-		if err := c.deleteKeys(ctx, expiredKeys); err != nil {
+		if err := c.deleteResults(ctx, expired); err != nil {
 			return err
 		}
 		start = string(page.ResumeKey)
@@ -69,14 +72,23 @@ func (c *Catalog) ExpireResults(ctx context.Context) error {
 	return nil
 }
 
-func (c *Catalog) deleteKeys(ctx context.Context, keys []string) error {
-	for chunk := range slices.Chunk(keys, maxBatchUpdates) {
+// deleteResults spares the record of a last change that was written again after the scan. No other result is ever replaced.
+func (c *Catalog) deleteResults(ctx context.Context, expired []*wire.Item) error {
+	for chunk := range slices.Chunk(expired, maxBatchUpdates) {
+		var changeKeys []string
+		for _, item := range chunk {
+			if key := string(item.Key); strings.HasPrefix(key, lastChangePrefix) {
+				changeKeys = append(changeKeys, key)
+			}
+		}
 		_, err := c.submit(ctx, 0, func(t *transaction) error {
-			for _, key := range chunk {
-				t.delete(key)
+			for _, item := range chunk {
+				if key := string(item.Key); !strings.HasPrefix(key, lastChangePrefix) || t.getItem(key).GetTimestamp() == item.Timestamp {
+					t.delete(key)
+				}
 			}
 			return nil
-		})
+		}, changeKeys...)
 		if err != nil {
 			return err
 		}

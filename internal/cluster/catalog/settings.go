@@ -13,7 +13,7 @@ import (
 
 // The range of the retention.
 const (
-	MinRetention = time.Second
+	MinRetention = wire.MinRetention
 	MaxRetention = 10 * 365 * 24 * time.Hour
 )
 
@@ -38,17 +38,20 @@ func (c *Catalog) ReadSettings(ctx context.Context) (*wire.Settings, error) {
 // ChangeSettings applies request once, so that a delayed attempt cannot undo a later change. A longer
 // retention only pauses the safe point, which never falls.
 func (c *Catalog) ChangeSettings(ctx context.Context, origin Origin, request *wire.ChangeSettingsRequest) error {
-	resultKey := makeResultKey(resultChangeSettings, origin.Request)
+	resultKey, changed := makeResultKey(resultChangeSettings, origin.Request), findSettingSubject(request)
 	var previousRetention time.Duration // It is 0 unless this call sets the retention.
 	_, err := c.submit(ctx, origin.After, func(t *transaction) (err error) {
 		// A restore command that was paused must not undo what the operator has set since another one completed the run.
 		if t.getItem(resultKey) != nil || (request.IsFromRestore && !t.root.IsRestoring()) {
 			return nil
 		}
+		if err := t.admitChange(origin, changed); err != nil {
+			return err
+		}
 		switch change := request.Change.(type) {
 		case *wire.ChangeSettingsRequest_RetentionNs:
 			previousRetention = time.Duration(t.getSettings().RetentionNs)
-			err = t.setRetention(time.Duration(change.RetentionNs))
+			err = t.setRetention(time.Duration(change.RetentionNs), request.KeepsOldVersions)
 		case *wire.ChangeSettingsRequest_Limit:
 			err = t.setLimits(&wire.LimitChange{TenantId: change.Limit.TenantId, Rate: &change.Limit.Rate})
 		case *wire.ChangeSettingsRequest_Limits:
@@ -64,7 +67,7 @@ func (c *Catalog) ChangeSettings(ctx context.Context, origin Origin, request *wi
 			t.putResult(resultKey, &wire.ResultRecord{})
 		}
 		return err
-	}, resultKey, settingsKey)
+	}, resultKey, settingsKey, changed.makeKey())
 	if change := request.GetTenantRetention(); change != nil && err == nil {
 		c.config.Logger.Info("a tenant's retention was set",
 			"tenant_id", change.TenantId, "retention", time.Duration(change.RetentionNs).String(), "delete_old_versions", change.DeleteOldVersions)
@@ -91,11 +94,16 @@ func (t *transaction) putSettings(settings *wire.Settings) {
 	t.put(settingsKey, settings)
 }
 
-func (t *transaction) setRetention(retention time.Duration) error {
+func (t *transaction) setRetention(retention time.Duration, keepsOldVersions bool) error {
 	if retention < MinRetention || retention > MaxRetention {
 		return wire.InvalidArgumentf("retention %v is outside the range %v to %v", retention, MinRetention, MaxRetention)
 	}
 	settings := t.getSettings()
+	if keepsOldVersions {
+		if err := settings.CheckRetentionIsNotLower(retention); err != nil {
+			return err
+		}
+	}
 	settings.RetentionNs = int64(retention)
 	t.putSettings(settings)
 	return nil

@@ -22,12 +22,15 @@ func (c *Catalog) CreateGroupedTenant(ctx context.Context, origin Origin, name, 
 	if err := cmp.Or(wire.ValidateTenantName(name), err); err != nil {
 		return nil, err
 	}
-	nameKey, resultKey := namePrefix+name, makeResultKey(resultCreateTenant, origin.Request)
+	nameKey, resultKey, changed := namePrefix+name, makeResultKey(resultCreateTenant, origin.Request), makeNameSubject(name)
 	var result *wire.ResultRecord
 	var resultVersion hlc.Timestamp
 	committedAt, err := c.submit(ctx, origin.After, func(t *transaction) error {
 		if result, resultVersion = getRecord[wire.ResultRecord](t, resultKey); result != nil {
 			return nil
+		}
+		if err := t.admitChange(origin, changed); err != nil {
+			return err
 		}
 		if t.root.IsRestoring() {
 			return errRestoring
@@ -41,7 +44,7 @@ func (c *Catalog) CreateGroupedTenant(ctx context.Context, origin Origin, name, 
 		}
 		t.putResult(resultKey, result)
 		return nil
-	}, nameKey, resultKey)
+	}, nameKey, resultKey, changed.makeKey())
 	switch {
 	case err != nil:
 		return nil, err

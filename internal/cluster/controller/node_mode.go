@@ -32,6 +32,9 @@ func (s *termState) setNodeMode(ctx context.Context, origin catalog.Origin, requ
 	if progress.GetComplete() {
 		err = s.catalog.CheckEpoch(ctx)
 	}
+	if err != nil && request.Mode != nil { // Any other code would state that nothing was changed.
+		return nil, wire.Errorf(wire.Code_CODE_OUTCOME_UNKNOWN, "the mode of node %d is set, but reading its progress has failed: %v", id, err)
+	}
 	return progress, err
 }
 

@@ -86,7 +86,10 @@ func (s *termState) handleRequest(ctx context.Context, request *wire.ControlRequ
 
 // decodeOrigin leaves out the request ID.
 func decodeOrigin(request *wire.ControlRequest) catalog.Origin {
-	return catalog.Origin{After: hlc.Timestamp(request.After), IsTenantToken: request.IsTenantToken, IsReadAllToken: request.IsReadAllToken}
+	return catalog.Origin{
+		After: hlc.Timestamp(max(request.After, request.FirstAttempt)), FirstAttempt: hlc.Timestamp(request.FirstAttempt),
+		IsTenantToken: request.IsTenantToken, IsReadAllToken: request.IsReadAllToken,
+	}
 }
 
 // handleChange executes the operations that are deduplicated by request ID.

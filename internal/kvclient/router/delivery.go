@@ -65,8 +65,8 @@ type delivery struct {
 	backoff     task.Backoff
 	// ownsRequestID is set if the ID was drawn here, so no other sender can have used it.
 	ownsRequestID bool
-	// isFirstAttemptFixed is set by WithFirstAttempt. The request's FirstAttempt is then at most its After.
-	isFirstAttemptFixed bool
+	// fixedFirstAttempt is zero, or else the request's FirstAttempt is at most its After.
+	fixedFirstAttempt fixedFirstAttempt
 	// isUnresolved is set permanently once an attempt may have been executed without a definitive response.
 	isUnresolved bool
 	// refusal is the most informative response that was retried, and callError the last transport error.
@@ -198,9 +198,13 @@ func (d *delivery) evaluateResponse(response *wire.Response) bool {
 		}
 		return true
 	case wire.Code_CODE_STALE_ATTEMPT:
+		if d.request.Operation == wire.Operation_OPERATION_CONTROL {
+			return true
+		}
 		response.Message = fmt.Sprintf("the first attempt, at timestamp %d, is below the watermark", d.request.FirstAttempt)
-		d.isUnresolved = d.isUnresolved || d.isFirstAttemptFixed // Another process may have sent the write.
-		if d.isUnresolved {
+		fixed := d.fixedFirstAttempt
+		d.isUnresolved = d.isUnresolved || (fixed.issued != 0 && !fixed.isFromCaller) // Another process may have sent the write.
+		if d.isUnresolved || fixed.isFromCaller {
 			return true
 		}
 		d.request.FirstAttempt = max(d.request.FirstAttempt, response.Timestamp)
@@ -294,7 +298,9 @@ func (d *delivery) coversAllAttempts(code wire.Code) bool {
 	case wire.Code_CODE_OK, wire.Code_CODE_OUTCOME_UNKNOWN, wire.Code_CODE_CONFLICT:
 		return true
 	case wire.Code_CODE_CONDITION_FAILED:
-		return !declaresNodesLost(d.request) // An earlier attempt may still run on another node.
+		return !maySucceedAfterRefusal(d.request)
+	case wire.Code_CODE_STALE_ATTEMPT:
+		return d.request.Operation == wire.Operation_OPERATION_CONTROL // The catalog has found no result, and refuses every attempt (N5).
 	case wire.Code_CODE_TENANT_NOT_FOUND:
 		// safeguard: N3-unresolved-attempt
 		return !d.request.ChecksFenceFirst
@@ -305,12 +311,18 @@ func (d *delivery) coversAllAttempts(code wire.Code) bool {
 	}
 }
 
-func declaresNodesLost(request *wire.Request) bool {
-	if request.Operation == wire.Operation_OPERATION_REBUILD {
+// maySucceedAfterRefusal reports whether request is an operator's change whose CODE_CONDITION_FAILED does not bind a delayed attempt.
+func maySucceedAfterRefusal(request *wire.Request) bool {
+	switch request.Operation {
+	case wire.Operation_OPERATION_REBUILD:
 		rebuild := &wire.RebuildRequest{}
 		return rebuild.UnmarshalVT(request.Value) == nil && rebuild.AcceptDataLoss
+	case wire.Operation_OPERATION_CONTROL:
+		control := &wire.ControlRequest{}
+		return control.UnmarshalVT(request.Value) == nil && control.GetUpgrade() != nil
+	default:
+		return request.Operation == wire.Operation_OPERATION_DECLARE_LOST || request.Operation == wire.Operation_OPERATION_TOKEN
 	}
-	return request.Operation == wire.Operation_OPERATION_DECLARE_LOST
 }
 
 // backOff sleeps for a jittered interval that doubles up to maxBackoff. canAttempt reports cancellation.

@@ -32,7 +32,7 @@ var unrestrictedFields = map[protoreflect.Name]string{
 	"Poll":                  "wait_ms max_bytes is_initial_scan spans_tenants is_short_page", // findRequestAccess restricts spans_tenants.
 	"Evidence":              "lineage_id applied_timestamp timestamp",
 	"CheckedKey":            "key since",
-	"ControlRequest":        "after request_id",
+	"ControlRequest":        "after request_id first_attempt",
 	"ResolveTenantRequest":  "name at",
 	"CreateSnapshotRequest": "tenant_id ttl_ms at after_is_fresh exact",
 	"DeleteSnapshotRequest": "id tenant_id",

@@ -1,0 +1,79 @@
+package clients
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftproof/driftproof/client"
+	"github.com/driftproof/driftproof/internal/tools/localcluster"
+)
+
+// delayAttempt breaks the connection of p's next request. The result delivers that request.
+func delayAttempt(t *testing.T, p *proxy) (deliver func()) {
+	delayedRequests := make(chan *http.Request, 1)
+	p.setFaults(func(e *exchange) {
+		body, _ := io.ReadAll(e.request.Body)
+		delayed := e.request.Clone(t.Context())
+		delayed.Body = io.NopCloser(bytes.NewReader(body))
+		delayedRequests <- delayed
+		panic(http.ErrAbortHandler)
+	})
+	return func() { (&exchange{request: <-delayedRequests, proxy: p}).forwardRequest(func(*http.Response) {}) }
+}
+
+func (f *fixture) checkLateCreation(t *testing.T) {
+	p, store, tenant := f.startProxiedTenant(t)
+	deliver := delayAttempt(t, p)
+	created := store.openObject("create_tenant", tenant.Name+"2")
+	p.setFaults(dropResponse)
+	store.requireWrite("delete_tenant", created.Name, created.ID)
+	deliver()
+	_, err := f.admin.Tenant(newContext(t), created.Name)
+	require.ErrorIs(t, err, client.ErrTenantNotFound, "the delayed attempt created the tenant again")
+}
+
+func checkAttemptsBeyondTheRetention(t *testing.T, tested *language) {
+	t.Parallel()
+	f := startFixture(t, tested)
+	require.NoError(t, f.admin.SetRetention(newContext(t), 3*time.Second))
+	p := f.startProxy(t)
+	tenant, reference := f.createTenant(t, f.connect(t, p.urls, nil))
+	waitForCleanup := func(passed client.Timestamp) {
+		require.NoError(t, localcluster.PollUntilNil(newContext(t), func(ctx context.Context) error {
+			if watermark, err := reference.Watermark(ctx); err != nil || watermark.Watermark <= passed {
+				return fmt.Errorf("the watermark is %v; error: %w", watermark, err)
+			}
+			return nil
+		}))
+	}
+	items := []fields{{"key": "a/1", "value": []byte("packed")}}
+	var deliveries []func()
+	for _, write := range []call{tenant.makeCall("put", "a/1", []byte("packed")), tenant.makeCall("write_batch", items), tenant.makeCall("transact", items)} {
+		deliveries = append(deliveries, delayAttempt(t, p))
+		require.Nil(t, tenant.driver.runCalls(write)[0].Error, write.Method)
+	}
+	waitForCleanup(tenant.requireWrite("put", "a/1", []byte("delivered")))
+	for _, deliver := range deliveries {
+		deliver()
+	}
+	// The session has been idle for longer than the retention, and so has one that has seen no timestamp.
+	tenant.requireWrite("put", "a/2", []byte("1"))
+	idle := f.connect(t, p.urls, nil).openObject("open_tenant", tenant.Name, fields{"tenant_id": tenant.ID})
+	require.Empty(t, decodeValue[[]writeResult](idle.tryCall("write_batch", []fields{{"key": "a/3", "value": []byte("1")}}))[0].Code)
+	require.Equal(t, []string{"a/1=delivered", "a/2=1", "a/3=1"}, tenant.scanItems(nil))
+}
+
+func TestPythonAttemptBeyondTheRetentionIsNotApplied(t *testing.T) {
+	checkAttemptsBeyondTheRetention(t, python)
+}
+
+func TestNodeJSAttemptBeyondTheRetentionIsNotApplied(t *testing.T) {
+	checkAttemptsBeyondTheRetention(t, nodeJS)
+}

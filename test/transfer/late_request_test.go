@@ -1,0 +1,93 @@
+package transfer
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/driftproof/driftproof/api/driftproof/v1"
+	"github.com/driftproof/driftproof/internal/server/apijson"
+	"github.com/driftproof/driftproof/internal/tools/localcluster"
+	"github.com/driftproof/driftproof/test/harness"
+)
+
+// A request that is sent again unchanged is the same to a node as one that was delayed.
+
+func TestLateRangeDeletionSparesLaterPuts(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Config{NodeCount: 1})
+	tenant := f.createTenant("acme", "a/new", "1")
+	deletion := harness.Tenant{Name: "acme"}.MakeRequest(http.MethodPost, "/delete-range")
+	deletion.Body = `{"prefix": "YS8="}`
+	page := harness.DecodeBody[apijson.Deletion](t, deletion.RequireSuccess(t, f.Nodes[0]))
+	_, err := dialGRPC(t, f.Nodes[0]).DeleteRange(t.Context(), &pb.DeleteRangeRequest{Tenant: "acme", Prefix: []byte("a/")})
+	require.NoError(t, err)
+	require.Len(t, f.readTenant(tenant), 1, "a first page without at deleted a key")
+
+	deletion.Body = fmt.Sprintf(`{"prefix": "YS8=", "page_token": %q}`, page.NextPageToken)
+	deletion.RequireSuccess(t, f.Nodes[0])
+	require.Empty(t, f.readTenant(tenant))
+}
+
+func TestDestructiveRequestNamesItsFirstAttempt(t *testing.T) {
+	t.Parallel()
+	f, url, _ := startBackedUpFixture(t)
+	node, writtenAt := f.Nodes[0], f.put(f.createTenant("acme"), "key", "1")
+	f.waitUntilRestorable(writtenAt)
+	for _, request := range []harness.Request{
+		{Method: http.MethodPost, Path: "/v1/restores", Body: fmt.Sprintf(`{"url": %q, "tenant": "acme", "at": "%d", "in_place": true}`, url, writtenAt)},
+		{Method: http.MethodPut, Path: "/v1/tenants/acme/retention", Body: `{"retention": "0s", "delete_old_versions": true}`},
+		{Method: http.MethodPut, Path: "/v1/backup", Body: fmt.Sprintf(`{"url": %q, "keep": "1h", "delete_old_versions": true}`, url)},
+		{Method: http.MethodDelete, Path: "/v1/backup"},
+	} {
+		refusal := request.SendWithRetry(t.Context(), node)
+		require.Equal(t, "stale_attempt", refusal.Code, "%s: %s", request.Path, refusal)
+		request.FirstAttempt, request.IdempotencyKey = refusal.Timestamp, "once"
+		for range 2 {
+			response := request.SendWithRetry(t.Context(), node)
+			require.Contains(t, []int{http.StatusOK, http.StatusAccepted}, response.Status, "%s: %s", request.Path, response)
+		}
+		request.IdempotencyKey = ""
+		request.RequireCode(t, node, "stale_attempt")
+	}
+	restores, err := f.store.ListRestores(t.Context())
+	require.NoError(t, err)
+	require.Len(t, restores, 1)
+
+	api := dialGRPC(t, node)
+	_, err = api.StartRestore(t.Context(), &pb.StartRestoreRequest{Url: url, Tenant: "acme", InPlace: true})
+	require.ErrorContains(t, err, "stale_attempt")
+	_, err = api.StopBackup(t.Context(), &pb.StopBackupRequest{FirstAttempt: new(uint64(writtenAt))})
+	require.ErrorContains(t, err, "stale_attempt")
+}
+
+func TestRepeatedTenantDeletionReturnsTheFirstResult(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Config{NodeCount: 1})
+	deletion := harness.Request{Method: http.MethodDelete, Path: "/v1/tenants/acme", IdempotencyKey: "once"}.AddParameter("id", f.createTenant("acme").Info().ID)
+	require.Equal(t, deletion.RequireSuccess(t, f.Nodes[0]).Body, deletion.RequireSuccess(t, f.Nodes[0]).Body)
+}
+
+func TestWriteIsRefusedOnceCleanupHasPassedItsFirstAttempt(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, fastCleanup)
+	tenant, api := f.createTenant("acme"), dialGRPC(t, f.Nodes[0])
+	put := harness.Tenant{Name: "acme"}.MakePut("key", "packed")
+	put.FirstAttempt = f.put(tenant, "key", "created")
+	f.waitForWatermark(tenant, put.FirstAttempt)
+	refusal := put.SendWithRetry(t.Context(), f.Nodes[0])
+	require.Equal(t, "stale_attempt", refusal.Code)
+	require.Greater(t, refusal.Timestamp, put.FirstAttempt)
+
+	firstAttempt := new(uint64(put.FirstAttempt))
+	_, err := api.Put(t.Context(), &pb.PutRequest{Tenant: "acme", Key: []byte("key"), Value: []byte("packed"), IdempotencyKey: "once", FirstAttempt: firstAttempt})
+	require.ErrorContains(t, err, "stale_attempt")
+	_, err = tenant.SplitShard(t.Context(), []byte("m"))
+	require.NoError(t, err)
+	items := []*pb.AtomicItem{{Key: []byte("key"), Value: []byte("packed")}, {Key: []byte("other"), Value: []byte("packed")}}
+	_, err = api.Transact(t.Context(), &pb.TransactRequest{Tenant: "acme", Items: items, IdempotencyKey: "once", FirstAttempt: firstAttempt})
+	require.ErrorContains(t, err, "stale_attempt")
+	require.Equal(t, map[string]string{"key": "created"}, f.readTenant(tenant))
+}
