@@ -659,8 +659,10 @@ type ChangeSettingsRequest struct {
 	// The change is skipped unless a restore of the cluster is incomplete.
 	// Cluster version 2 ignores this field, and lets only one command work on a restore.
 	IsFromRestore bool `protobuf:"varint,3,opt,name=is_from_restore,json=isFromRestore,proto3" json:"is_from_restore,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// retention_ns fails with CODE_CONDITION_FAILED if it is lower. A build of cluster version 4 ignores this field.
+	KeepsOldVersions bool `protobuf:"varint,5,opt,name=keeps_old_versions,json=keepsOldVersions,proto3" json:"keeps_old_versions,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ChangeSettingsRequest) Reset() {
@@ -748,6 +750,13 @@ func (x *ChangeSettingsRequest) GetTenantRetention() *TenantRetentionChange {
 func (x *ChangeSettingsRequest) GetIsFromRestore() bool {
 	if x != nil {
 		return x.IsFromRestore
+	}
+	return false
+}
+
+func (x *ChangeSettingsRequest) GetKeepsOldVersions() bool {
+	if x != nil {
+		return x.KeepsOldVersions
 	}
 	return false
 }
@@ -1896,14 +1905,15 @@ const file_internal_wire_monitor_proto_rawDesc = "" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12!\n" +
 	"\fretention_ns\x18\x02 \x01(\x03R\vretentionNs\x12.\n" +
 	"\x13delete_old_versions\x18\x03 \x01(\bR\x11deleteOldVersions\"\x14\n" +
-	"\x12GetSettingsRequest\"\xf2\x02\n" +
+	"\x12GetSettingsRequest\"\xa0\x03\n" +
 	"\x15ChangeSettingsRequest\x12#\n" +
 	"\fretention_ns\x18\x01 \x01(\x03H\x00R\vretentionNs\x12:\n" +
 	"\x05limit\x18\x02 \x01(\v2\".driftproof.internal.v1.TenantRateH\x00R\x05limit\x12=\n" +
 	"\x06limits\x18\x04 \x01(\v2#.driftproof.internal.v1.LimitChangeH\x00R\x06limits\x12+\n" +
 	"\x10balancing_paused\x18\x14 \x01(\bH\x00R\x0fbalancingPaused\x12Z\n" +
 	"\x10tenant_retention\x18\x1e \x01(\v2-.driftproof.internal.v1.TenantRetentionChangeH\x00R\x0ftenantRetention\x12&\n" +
-	"\x0fis_from_restore\x18\x03 \x01(\bR\risFromRestoreB\b\n" +
+	"\x0fis_from_restore\x18\x03 \x01(\bR\risFromRestore\x12,\n" +
+	"\x12keeps_old_versions\x18\x05 \x01(\bR\x10keepsOldVersionsB\b\n" +
 	"\x06change\"\x96\a\n" +
 	"\vNodeMetrics\x12)\n" +
 	"\x11max_clock_skew_ms\x18\x01 \x01(\x03R\x0emaxClockSkewMs\x12.\n" +

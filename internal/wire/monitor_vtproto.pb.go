@@ -229,6 +229,7 @@ func (m *ChangeSettingsRequest) CloneVT() *ChangeSettingsRequest {
 	}
 	r := new(ChangeSettingsRequest)
 	r.IsFromRestore = m.IsFromRestore
+	r.KeepsOldVersions = m.KeepsOldVersions
 	if m.Change != nil {
 		r.Change = m.Change.(interface {
 			CloneVT() isChangeSettingsRequest_Change
@@ -1145,6 +1146,16 @@ func (m *ChangeSettingsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 			return 0, err
 		}
 		i -= size
+	}
+	if m.KeepsOldVersions {
+		i--
+		if m.KeepsOldVersions {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.IsFromRestore {
 		i--
@@ -2445,6 +2456,9 @@ func (m *ChangeSettingsRequest) SizeVT() (n int) {
 		n += vtmsg.SizeVT()
 	}
 	if m.IsFromRestore {
+		n += 2
+	}
+	if m.KeepsOldVersions {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -4166,6 +4180,26 @@ func (m *ChangeSettingsRequest) UnmarshalVT(dAtA []byte) error {
 				m.Change = &ChangeSettingsRequest_Limits{Limits: v}
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsOldVersions", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsOldVersions = bool(v != 0)
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BalancingPaused", wireType)
@@ -7899,6 +7933,26 @@ func (m *ChangeSettingsRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Change = &ChangeSettingsRequest_Limits{Limits: v}
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsOldVersions", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsOldVersions = bool(v != 0)
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BalancingPaused", wireType)
