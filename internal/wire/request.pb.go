@@ -321,7 +321,8 @@ const (
 	Code_CODE_OUTCOME_UNKNOWN Code = 17
 	// Internal: this node does not lead the shard that holds the key. route describes its replica that holds the key, if any.
 	Code_CODE_REDIRECT Code = 18
-	// Internal: first_attempt is below the watermark, so a duplicate cannot be ruled out. timestamp is a usable first_attempt.
+	// first_attempt is below the watermark, so a duplicate cannot be ruled out. timestamp is a usable first_attempt.
+	// Or the catalog has judged a later request (N5). Only a caller that names its own first attempt gets this code.
 	Code_CODE_STALE_ATTEMPT Code = 19
 	// The request would exceed a limit on the number of stored objects. A retry fails until some are removed.
 	Code_CODE_LIMIT_EXCEEDED Code = 20
