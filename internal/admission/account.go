@@ -2,11 +2,13 @@
 //
 // One rule bounds every owner: after an admission it holds no more than remains free. An owner that holds nothing needs only its
 // own bytes. So a tenant alone gets half, however long it keeps them, and the next one always finds room. Nobody needs to be aborted
-// for being slow, and a slow upload lends the bytes that have not arrived. Two owners can fill a queue with the largest requests, so it also has a reserve for smaller ones.
+// for being slow, and a slow upload lends the bytes that have not arrived. Two owners can fill a queue with the largest requests, so it also has a reserve for smaller ones,
+// and one for fast uploads. Watches never end, so those of all owners together leave a quarter.
 // Owners that wait are served by deficit round robin. journal/decisions/admission-queue.md has the alternatives.
 package admission
 
 import (
+	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/base/task"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -22,6 +24,10 @@ const (
 	requestWeight = 3
 	// A queue for large data has a reserve of its capacity divided by reserveDivisor.
 	reserveDivisor = 8
+	// Its upload reserve fits the largest put beside the first buffers of slow uploads, which have the capacity divided by slowBufferDivisor.
+	maxPutBytes, slowBufferDivisor = keyspace.MaxValueBytes + SmallBytes, 16
+	// An owner's watches hold at most watchShareFactor times what remains for all watches. Alone it thus gets half of a queue, like requests.
+	watchShareFactor = 3
 )
 
 // Account divides the memory for requests and responses in progress. A holder of Small may wait for one of the
@@ -32,7 +38,7 @@ type Account struct {
 	Small, Calls, Streams *Queue
 }
 
-// NewAccount returns an account of capacity bytes in all.
+// NewAccount returns an account of capacity bytes, and of the two upload reserves.
 func NewAccount(capacity int64) *Account {
 	calls, streams := newLargeDataQueue(capacity/4), newLargeDataQueue(capacity/4)
 	return &Account{Small: NewQueue(task.System{}, capacity/2-calls.reserveCapacity-streams.reserveCapacity), Calls: calls, Streams: streams}
@@ -42,6 +48,7 @@ func NewAccount(capacity int64) *Account {
 func newLargeDataQueue(capacity int64) *Queue {
 	queue := NewQueue(task.System{}, capacity)
 	queue.reserveCapacity, queue.connectionDivisor = capacity/reserveDivisor, 2
+	queue.uploadCapacity = min(requestWeight*maxPutBytes, queue.getMaxCharge()) + capacity/slowBufferDivisor
 	return queue
 }
 
@@ -79,11 +86,25 @@ const (
 	Overhead
 	// OpenStreams never have to end, as a health watch does not.
 	OpenStreams
+	// Events are the results of a watch, which a slow consumer keeps.
+	Events
 	// Public calls need no token.
 	Public
 	// TokenLookups wait while the node looks for their token in the catalog.
 	TokenLookups
 )
+
+// getWatchLimit returns how far class may fill a queue of capacity with the bytes of all watches, or 0 if it is not a watch's.
+// Events have the higher limit, so that the admitted watches can deliver.
+func (c Class) getWatchLimit(capacity int64) int64 {
+	switch c {
+	case OpenStreams:
+		return capacity * 2 / 3
+	case Events:
+		return capacity * 3 / 4
+	}
+	return 0
+}
 
 // WithClass returns the owner of o's memory in class.
 func (o Owner) WithClass(class Class) Owner {

@@ -19,6 +19,8 @@ type Queue struct {
 	capacity int64
 	// reserveCapacity is in addition to capacity. The largest requests do not fit it, so no number of slow ones exhausts it.
 	reserveCapacity int64
+	// uploadCapacity is in addition to both. It admits the only request of an owner while slow transfers hold the others.
+	uploadCapacity int64
 	// A connection's bytes, divided by connectionDivisor, count once more against its own reservations.
 	connectionDivisor int64
 	waitCount         atomic.Uint64
@@ -26,6 +28,8 @@ type Queue struct {
 	mutex sync.Mutex
 	// heldBytes <= capacity + reserveCapacity omits lent bytes. passedBytes is the part of it that was admitted while isBlocked.
 	heldBytes, passedBytes int64
+	// watchBytes is the part of heldBytes that watches have. uploadBytes <= uploadCapacity is not in heldBytes.
+	watchBytes, uploadBytes int64
 	// shares has the owners that hold bytes or wait. waitingShares has those that wait.
 	shares        map[Owner]*share
 	waitingShares []*share
@@ -66,6 +70,8 @@ type waiter struct {
 	byteCount   int64
 	arrivedAt   time.Time
 	admitted    task.Signal
+	// isComplete is set for a lender whose upload has arrived.
+	isComplete bool
 }
 
 // NewQueue returns a queue of capacity bytes.
@@ -83,7 +89,7 @@ func (q *Queue) HasWaiter(owner Owner) bool {
 func (q *Queue) getHeldBytes() int64 {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return q.heldBytes
+	return q.heldBytes + q.uploadBytes
 }
 
 // getMaxCharge bounds one reservation, so that it always fits beside what one other owner holds.
@@ -135,10 +141,10 @@ func (q *Queue) fitsAlone(byteCount, freeBytes int64) bool {
 
 // hasRoom is the rule in the package comment, for r with byteCount bytes in place of its present ones.
 func (q *Queue) hasRoom(s *share, r *Reservation, byteCount int64) bool {
-	if q.awaitsOversized(r) {
+	if q.awaitsOversized(r) || !q.fitsWatchLimit(s, r, byteCount) {
 		return false
 	}
-	freeBytes := q.capacity - q.heldBytes + r.byteCount - byteCount
+	freeBytes := q.capacity - q.heldBytes + r.getSharedBytes() - byteCount
 	if s.heldBytes == r.byteCount {
 		return q.fitsAlone(byteCount, freeBytes)
 	}
@@ -147,6 +153,18 @@ func (q *Queue) hasRoom(s *share, r *Reservation, byteCount int64) bool {
 		ownedBytes += (q.connectionBytes[connectionKey{s, r.connection}] - r.byteCount) / q.connectionDivisor
 	}
 	return ownedBytes <= freeBytes-s.lentBytes
+}
+
+func (q *Queue) fitsWatchLimit(s *share, r *Reservation, byteCount int64) bool {
+	limit := s.owner.Class.getWatchLimit(q.capacity)
+	freeBytes, otherBytes := limit-q.watchBytes+r.byteCount-byteCount, s.heldBytes-r.byteCount
+	return limit == 0 || (freeBytes >= 0 && (otherBytes == 0 || otherBytes+byteCount <= watchShareFactor*freeBytes))
+}
+
+// fitsUploadReserve is hasRoom for the upload reserve.
+func (q *Queue) fitsUploadReserve(s *share, r *Reservation, byteCount int64) bool {
+	return r.isUpload && s.heldBytes == r.byteCount && r.getSharedBytes() == 0 && !q.awaitsOversized(r) &&
+		q.uploadBytes-(r.byteCount-r.lentBytes)+byteCount <= q.uploadCapacity
 }
 
 // mayPass reports whether r may precede a waiter that does not fit. Those that do so leave room for the largest request, so it waits only for earlier ones.
@@ -174,11 +192,17 @@ func (q *Queue) hasPrecedingWaiter(s *share, r *Reservation) bool {
 }
 
 func (q *Queue) tryGrow(s *share, r *Reservation, byteCount int64) bool {
-	if q.hasPrecedingWaiter(s, r) || !q.hasRoom(s, r, byteCount) || (q.isBlocked && !q.mayPass(s, r, byteCount)) {
+	switch isFirst := !q.hasPrecedingWaiter(s, r); {
+	case isFirst && !q.isBlocked && q.hasRoom(s, r, byteCount):
+		q.setBytes(s, r, byteCount, 0, inTurn)
+	case isFirst && q.isBlocked && q.mayPass(s, r, byteCount):
+		q.setBytes(s, r, byteCount, 0, byPassing)
+	case isFirst && q.fitsUploadReserve(s, r, byteCount):
+		q.setBytes(s, r, byteCount, 0, fromUploadReserve)
+	default:
 		q.recordRefusal(s, r)
 		return false
 	}
-	q.setBytes(s, r, byteCount, 0, q.isBlocked)
 	return true
 }
 
@@ -188,9 +212,9 @@ func (q *Queue) recordRefusal(s *share, r *Reservation) {
 	}
 }
 
-func (q *Queue) setBytes(s *share, r *Reservation, byteCount, lentBytes int64, hasPassed bool) {
+func (q *Queue) setBytes(s *share, r *Reservation, byteCount, lentBytes int64, from source) {
 	q.countBytes(s, r, -1)
-	r.byteCount, r.lentBytes, r.hasPassed = byteCount, lentBytes, hasPassed
+	r.byteCount, r.lentBytes, r.source = byteCount, lentBytes, from
 	q.countBytes(s, r, 1)
 }
 
@@ -200,9 +224,17 @@ func (q *Queue) countBytes(s *share, r *Reservation, sign int64) {
 		return
 	}
 	s.heldBytes, s.lentBytes = s.heldBytes+sign*r.byteCount, s.lentBytes+sign*r.lentBytes
-	q.heldBytes += sign * (r.byteCount - r.lentBytes)
-	if r.hasPassed {
-		q.passedBytes += sign * (r.byteCount - r.lentBytes)
+	byteCount := sign * (r.byteCount - r.lentBytes)
+	switch r.source {
+	case inTurn:
+		q.heldBytes += byteCount
+	case byPassing:
+		q.heldBytes, q.passedBytes = q.heldBytes+byteCount, q.passedBytes+byteCount
+	case fromUploadReserve:
+		q.uploadBytes += byteCount
+	}
+	if s.owner.Class.getWatchLimit(q.capacity) > 0 {
+		q.watchBytes += byteCount
 	}
 	if r.isOversized && r.lentBytes == 0 {
 		q.oversizedCount += sign
@@ -215,13 +247,20 @@ func (q *Queue) countBytes(s *share, r *Reservation, sign int64) {
 	}
 }
 
-// tryReclaim admits lender if all of its lent bytes are free.
+// tryReclaim admits lender if all of its lent bytes are free. One in the upload reserve must leave that, unless it is complete.
 func (q *Queue) tryReclaim(lender *waiter) bool {
 	r := lender.reservation
-	if q.awaitsOversized(r) || !q.fitsAlone(r.byteCount, q.capacity-q.heldBytes-r.lentBytes) {
+	switch s, isReserved := q.shares[r.owner], r.source == fromUploadReserve; {
+	case q.awaitsOversized(r):
+		return false
+	case !isReserved && q.fitsAlone(r.byteCount, q.capacity-q.heldBytes-r.lentBytes),
+		isReserved && lender.isComplete && q.uploadBytes+r.lentBytes <= q.uploadCapacity:
+		q.setBytes(s, r, r.byteCount, 0, r.source)
+	case isReserved && q.hasRoom(s, r, r.byteCount):
+		q.setBytes(s, r, r.byteCount, 0, inTurn)
+	default:
 		return false
 	}
-	q.setBytes(q.shares[r.owner], r, r.byteCount, 0, r.hasPassed)
 	lender.admitted.Set()
 	return true
 }
@@ -241,14 +280,17 @@ func (q *Queue) admitWaiters() {
 		for _, s := range q.waitingShares {
 			s.deficitBytes = min(s.deficitBytes+roundCount, q.getMaxCharge())
 		}
-		isPassing := len(q.lenders) > 0 || !q.hasRoom(next, next.waiters[0].reservation, next.waiters[0].byteCount)
-		if isPassing {
-			if next = q.findNextShare(q.mayPass); next == nil {
-				return
+		from := inTurn
+		if len(q.lenders) > 0 || !q.hasRoom(next, next.waiters[0].reservation, next.waiters[0].byteCount) {
+			if next, from = q.findNextShare(q.mayPass), byPassing; next == nil {
+				next, from = q.findNextShare(q.fitsUploadReserve), fromUploadReserve
 			}
 		}
+		if next == nil {
+			return
+		}
 		first := next.waiters[0]
-		q.setBytes(next, first.reservation, first.byteCount, 0, isPassing)
+		q.setBytes(next, first.reservation, first.byteCount, 0, from)
 		next.deficitBytes = max(next.deficitBytes-first.byteCount, -q.getMaxCharge())
 		next.turnLength++
 		q.removeWaiter(next, 0)

@@ -271,6 +271,53 @@ func isAdmittedBesideTwoUploads(t *testing.T, duration, delay time.Duration, req
 
 func TestSlowBatchesBlockNoOtherTenant(t *testing.T) {
 	require.True(t, isAdmittedBesideTwoUploads(t, 20*time.Second, 20*time.Second/3, 128<<10))
+	for _, delay := range []time.Duration{20 * time.Second / 3, 40 * time.Second / 3} {
+		for _, requestBytes := range []int64{2 << 20, 4 << 20, testCapacity} {
+			require.True(t, isAdmittedBesideTwoUploads(t, 20*time.Second, delay, requestBytes), "requests of %d bytes after %v", requestBytes, delay)
+		}
+	}
+}
+
+func TestSlowTransfersLeaveRoomForTheLargestPut(t *testing.T) {
+	for _, capacity := range []int64{testCapacity, 8 * testCapacity} {
+		synctest.Test(t, func(t *testing.T) {
+			queue := NewAccount(4 * capacity).Calls
+			for tenantID := range uint64(64) { // Downloads take all that they can get.
+				new(queue.NewReservation(Owner{TenantID: tenantID}, nil)).TryResize(capacity >> (1 + tenantID/4))
+			}
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			for tenantID := range uint64(3) {
+				go func() {
+					for ctx.Err() == nil {
+						tryUpload(ctx, queue, 100+tenantID, 4<<20, 20*time.Second)
+					}
+				}()
+			}
+			for range 20 {
+				time.Sleep(time.Second)
+				startedAt := time.Now()
+				require.True(t, tryUpload(ctx, queue, 200, 4<<20, 200*time.Millisecond))
+				require.Less(t, time.Since(startedAt), time.Second)
+			}
+		})
+	}
+}
+
+func TestWatchesOfManyOwnersLeaveRoomToEventsAndRequests(t *testing.T) {
+	queue := NewQueue(task.System{}, testCapacity)
+	fillClass := func(class Class, ownerCount uint64) (heldBytes int64) {
+		for tenantID := range ownerCount {
+			for new(queue.NewReservation(Owner{TenantID: tenantID, Class: class}, nil)).TryResize(1 << 10) {
+				heldBytes += 1 << 10
+			}
+		}
+		return heldBytes
+	}
+	require.InEpsilon(t, testCapacity/2, fillClass(OpenStreams, 1), 0.01)
+	require.InEpsilon(t, testCapacity/6, fillClass(OpenStreams, 20_000), 0.01)
+	require.InEpsilon(t, testCapacity/12, fillClass(Events, 20_000), 0.01)
+	require.InEpsilon(t, testCapacity/8, fillClass(Requests, 1), 0.01)
 }
 
 func TestStalledUploadsBlockNoOtherTenant(t *testing.T) {
@@ -350,11 +397,11 @@ func TestPartialUploadsDoNotDeadlock(t *testing.T) {
 				data, err := memory.ReadUpload(t.Context(), sender, sender, requestBytes, timeout)
 				assert.NoError(t, err)
 				assert.Equal(t, requestBytes, len(data))
-				assert.LessOrEqual(t, queue.getHeldBytes(), queue.capacity+queue.reserveCapacity)
+				assert.LessOrEqual(t, queue.getHeldBytes(), queue.capacity+queue.reserveCapacity+queue.uploadCapacity)
 			})
 		}
 		clients.Wait()
-		require.Zero(t, queue.heldBytes)
+		require.Zero(t, queue.getHeldBytes())
 		require.Zero(t, queue.passedBytes)
 		require.Empty(t, queue.shares)
 	})

@@ -18,12 +18,32 @@ type Reservation struct {
 	connection any
 	// isOversized is set for a request that takes far more memory than it can be charged. Only one such runs at a time.
 	isOversized bool
+	// isUpload is set for a request, which may use the upload reserve.
+	isUpload bool
 
 	// The fields below are guarded by queue.mutex. Other owners may use lentBytes <= byteCount, which a slow upload does not need yet.
 	byteCount, lentBytes int64
-	hasPassed            bool
+	source               source
 	// stepNumber counts the calls of reclaimBytes.
 	stepNumber int
+}
+
+// source is how a reservation has got its bytes.
+type source uint8
+
+const (
+	inTurn source = iota
+	// byPassing is an admission while Queue.isBlocked.
+	byPassing
+	fromUploadReserve
+)
+
+// getSharedBytes returns the part of byteCount that is not in the upload reserve.
+func (r *Reservation) getSharedBytes() int64 {
+	if r.source == fromUploadReserve {
+		return 0
+	}
+	return r.byteCount
 }
 
 // NewReservation returns an empty reservation. connection is comparable. Unless it is nil, the rule for owners
@@ -34,7 +54,7 @@ func (q *Queue) NewReservation(owner Owner, connection any) Reservation {
 
 // NewRequestReservation returns an empty reservation for a large request of requestBytes, and the bytes that it needs.
 func (q *Queue) NewRequestReservation(owner Owner, requestBytes int64) (_ Reservation, byteCount int64) {
-	return Reservation{queue: q, owner: owner, isOversized: requestBytes > max(q.getMaxCharge(), MinCapacity/4)}, requestWeight * requestBytes
+	return Reservation{queue: q, owner: owner, isUpload: true, isOversized: requestBytes > max(q.getMaxCharge(), MinCapacity/4)}, requestWeight * requestBytes
 }
 
 // TryResize reports whether r now holds byteCount bytes. It never waits, takes no bytes that a waiter could use, and always succeeds in shrinking.
@@ -51,7 +71,7 @@ func (r *Reservation) TryResize(byteCount int64) bool {
 	if byteCount > r.byteCount {
 		return q.tryGrow(s, r, byteCount)
 	}
-	q.setBytes(s, r, byteCount, min(r.lentBytes, byteCount), r.hasPassed)
+	q.setBytes(s, r, byteCount, min(r.lentBytes, byteCount), r.source)
 	q.admitWaiters()
 	return true
 }

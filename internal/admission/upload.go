@@ -3,6 +3,7 @@ package admission
 // An upload is admitted with all the memory that its request will need, and reads into a buffer that grows in steps. If a step is slow,
 // it lends everything but that buffer to the other owners, and reclaims all of it before the next step or the execution.
 // Partial uploads cannot deadlock: the one that last had all of its memory has it again once the later holders have finished.
+// In the upload reserve a buffer grows only after a fast step, so slow uploads keep little of it.
 
 import (
 	"context"
@@ -33,7 +34,7 @@ func (r *Reservation) WatchUpload(sender Sender, bufferBytes int64) (stop func()
 		q.mutex.Lock()
 		defer q.mutex.Unlock()
 		if r.stepNumber == stepNumber && r.byteCount > bufferBytes {
-			q.setBytes(q.shares[r.owner], r, r.byteCount, r.byteCount-bufferBytes, r.hasPassed)
+			q.setBytes(q.shares[r.owner], r, r.byteCount, r.byteCount-bufferBytes, r.source)
 			q.admitWaiters()
 		}
 	})
@@ -43,8 +44,8 @@ func (r *Reservation) WatchUpload(sender Sender, bufferBytes int64) (stop func()
 	}
 }
 
-// reclaimBytes returns once r lends nothing.
-func (r *Reservation) reclaimBytes(ctx context.Context, timeout time.Duration) error {
+// reclaimBytes returns once r lends nothing. isComplete says that all bytes have arrived.
+func (r *Reservation) reclaimBytes(ctx context.Context, isComplete bool, timeout time.Duration) error {
 	q := r.queue
 	q.mutex.Lock()
 	if r.stepNumber++; r.lentBytes == 0 {
@@ -52,7 +53,7 @@ func (r *Reservation) reclaimBytes(ctx context.Context, timeout time.Duration) e
 		return nil
 	}
 	lender := r.newWaiter(nil, r.lentBytes)
-	q.lenders = append(q.lenders, lender)
+	lender.isComplete, q.lenders = isComplete, append(q.lenders, lender)
 	q.admitWaiters()
 	q.mutex.Unlock()
 	return lender.awaitAdmission(ctx, timeout)
@@ -62,10 +63,11 @@ func (r *Reservation) reclaimBytes(ctx context.Context, timeout time.Duration) e
 // with the error of reader, or with CODE_OVERLOADED if other owners keep the lent bytes for most of timeout.
 func (r *Reservation) ReadUpload(ctx context.Context, sender Sender, reader io.Reader, maxBytes int, timeout time.Duration) (data []byte, err error) {
 	for {
-		if err := r.reclaimBytes(ctx, timeout); err != nil {
+		isComplete := len(data) == maxBytes || err == io.EOF
+		if err := r.reclaimBytes(ctx, isComplete, timeout); err != nil {
 			return nil, err
 		}
-		if len(data) == maxBytes || err == io.EOF {
+		if isComplete {
 			return data, nil
 		}
 		bufferBytes := maxBytes

@@ -57,8 +57,10 @@ type Event struct {
 type Consumer struct {
 	// Deliver gets the next events, of which the first is EventResolved. It may block, must not keep the slice, and ends the watch by an error.
 	Deliver func([]Event) error
-	// Reserve, unless it is nil, accounts for byteCount bytes until release. It is called on any task. After an error the watch tries again later.
+	// Reserve, unless it is nil, accounts for byteCount bytes of results until release. It is called on any task. After an error the watch tries again later.
 	Reserve func(byteCount int64) (release func(), err error)
+	// ReserveTasks, unless it is nil, accounts for byteCount bytes of polls in place of the previous ones. An error ends the watch.
+	ReserveTasks func(byteCount int64) error
 }
 
 func checkDuration(name string, value, low, high time.Duration) error {

@@ -30,6 +30,8 @@ type pollResult struct {
 	response *wire.Response
 	// release, unless it is nil, frees the response's memory.
 	release func()
+	// refusedBytes is that of the part from now on.
+	refusedBytes int64
 }
 
 // resultQueue passes results from the polls' tasks to the watcher's.
@@ -109,7 +111,7 @@ func (w *watcher) startPoll(ctx context.Context, part *watchPart, delay pollDela
 		w.pageCount++
 	}
 	w.pollCount++
-	request := w.makeRequest(part, plan)
+	request, refusedBytes := w.makeRequest(part, plan), part.refusedBytes
 	ctx, part.cancelPoll = runtime.WithTimeout(ctx, delay.duration+time.Duration(request.Poll.WaitMs)*time.Millisecond+wire.DefaultTimeout)
 	w.tasks.Go(func() {
 		if delay.isAligned { // The request sees a cancellation.
@@ -117,9 +119,9 @@ func (w *watcher) startPoll(ctx context.Context, part *watchPart, delay pollDela
 		} else if delay.duration > 0 {
 			_ = runtime.Sleep(ctx, delay.duration)
 		}
-		result := pollResult{part: part, plan: plan}
 		tenant, key := keyspace.TenantID(request.TenantId), request.Key
-		result.response, result.release = w.sendPoll(ctx, request)
+		result := w.sendPoll(ctx, request, refusedBytes)
+		result.part, result.plan = part, plan
 		// A node of cluster version 3 only says that the operation is unknown, or needs a node certificate.
 		if code := result.response.Code; code == wire.Code_CODE_INVALID_ARGUMENT || code == wire.Code_CODE_PERMISSION_DENIED {
 			if isActive, err := w.session.db.isExtendedActive(ctx, tenant, key); err == nil && !isActive {
@@ -130,28 +132,39 @@ func (w *watcher) startPoll(ctx context.Context, part *watchPart, delay pollDela
 	})
 }
 
-// sendPoll runs on the poll's task.
-func (w *watcher) sendPoll(ctx context.Context, request *wire.Request) (response *wire.Response, release func()) {
+// sendPoll runs on the poll's task. It first reserves refusedBytes, so that a shard does not send a large value again to be dropped.
+func (w *watcher) sendPoll(ctx context.Context, request *wire.Request, refusedBytes int64) (result pollResult) {
 	reserve := w.consumer.Reserve
-	if reserve == nil {
-		return w.session.db.routeRequest(ctx, request), nil
+	switch {
+	case reserve == nil:
+		return pollResult{response: w.session.db.routeRequest(ctx, request)}
+	case refusedBytes == 0:
+		result.response = w.routePoll(ctx, request)
+	default:
+		var err error
+		if result.release, err = reserve(refusedBytes); err != nil {
+			return pollResult{response: wire.ErrorResponse(err), refusedBytes: refusedBytes}
+		}
+		request.Poll.IsShortPage = request.Poll.MaxBytes == 0
+		result.response = w.session.db.routeRequest(ctx, request)
 	}
-	releaseTask, err := reserve(pollTaskBytes)
-	if err != nil {
-		return wire.ErrorResponse(err), nil
+	var byteCount, largestBytes int
+	for _, item := range result.response.Items {
+		byteCount, largestBytes = byteCount+item.MeasureMemory(), max(largestBytes, item.MeasureMemory())
 	}
-	defer releaseTask()
-	if response = w.routePoll(ctx, request); len(response.Items) == 0 {
-		return response, nil
+	if int64(byteCount) <= refusedBytes {
+		return result
 	}
-	byteCount := 0
-	for _, item := range response.Items {
-		byteCount += item.MeasureMemory()
+	if result.release != nil {
+		result.release()
 	}
-	if release, err = reserve(int64(byteCount)); err != nil {
-		return wire.ErrorResponse(err), nil
+	var err error
+	if result.release, err = reserve(int64(byteCount)); err != nil {
+		if result.response = wire.ErrorResponse(err); largestBytes > wire.MaxPollBytes {
+			result.refusedBytes = int64(largestBytes + wire.MaxPollBytes) // That covers a short page.
+		}
 	}
-	return response, release
+	return result
 }
 
 // routePoll shortens a page for which no memory is left. Stalled consumers keep their pages, and a short one needs none of the memory for large data.

@@ -29,6 +29,8 @@ type watcher struct {
 	// pollCount counts the polls in progress, of which pageCount are pages.
 	pollCount, pageCount int
 	awaitingPage         []readyPart
+	// reservedCount is the number of polls that the consumer has accounted for.
+	reservedCount int
 
 	// isStarted is set once every segment is verified.
 	isStarted bool
@@ -59,6 +61,9 @@ func (w *watcher) run(ctx, starting context.Context) error {
 		w.tasks.Wait()
 		releaseResults(w.results.results)
 	}()
+	if err := w.reserveTasks(len(w.position.segments)); err != nil {
+		return err
+	}
 	w.divideSegments(starting)
 	if err := w.verifySegments(ctx, starting); err != nil {
 		return err
@@ -89,12 +94,23 @@ func (w *watcher) divideSegments(ctx context.Context) {
 }
 
 func (w *watcher) verifySegments(ctx, starting context.Context) error {
-	for w.startReadyPolls(starting); w.pollCount > 0; w.startReadyPolls(starting) {
+	for {
+		if err := w.startReadyPolls(starting); err != nil || w.pollCount == 0 {
+			return err
+		}
 		if err := w.receiveResults(ctx, starting); err != nil || ctx.Err() != nil {
 			return describeEnd(ctx, err)
 		}
 	}
-	return nil
+}
+
+// reserveTasks keeps the memory of the most polls so far, so that a watch that has started lacks none until its shards split.
+func (w *watcher) reserveTasks(pollCount int) error {
+	if w.consumer.ReserveTasks == nil || pollCount <= w.reservedCount {
+		return nil
+	}
+	w.reservedCount = pollCount
+	return w.consumer.ReserveTasks(int64(pollCount) * pollTaskBytes)
 }
 
 func describeEnd(ctx context.Context, err error) error {
@@ -122,7 +138,10 @@ func (w *watcher) deliverEvents(ctx context.Context) error {
 		if err := w.flushEvents(); err != nil {
 			return err
 		}
-		if w.startReadyPolls(ctx); w.pollCount == 0 { // Only fenced parts have no poll.
+		if err := w.startReadyPolls(ctx); err != nil {
+			return err
+		}
+		if w.pollCount == 0 { // Only fenced parts have no poll.
 			return w.deliverDeletion()
 		}
 		if err := w.receiveResults(waiting, ctx); err != nil || ctx.Err() != nil {
@@ -157,7 +176,10 @@ func releaseResults(results []pollResult) {
 	clear(results)
 }
 
-func (w *watcher) startReadyPolls(ctx context.Context) {
+func (w *watcher) startReadyPolls(ctx context.Context) error {
+	if err := w.reserveTasks(w.pollCount + len(w.awaitingPage) + len(w.ready)); err != nil {
+		return err
+	}
 	for len(w.awaitingPage) > 0 && w.pageCount < maxPageCount {
 		part := w.awaitingPage[0]
 		if w.awaitingPage = w.awaitingPage[1:]; !part.isAbsorbed {
@@ -170,6 +192,7 @@ func (w *watcher) startReadyPolls(ctx context.Context) {
 		}
 	}
 	w.ready = w.ready[:0]
+	return nil
 }
 
 // receiveResults waits for results until waiting is done. It repeats a poll after a transient failure unless retrying is done.
@@ -178,7 +201,7 @@ func (w *watcher) receiveResults(waiting, retrying context.Context) (err error) 
 	for _, result := range w.batch {
 		part, response := result.part, result.response
 		part.cancelPoll()
-		part.cancelPoll, w.hasResults = nil, true
+		part.cancelPoll, part.refusedBytes, w.hasResults = nil, result.refusedBytes, true
 		if w.pollCount--; result.plan.isPage {
 			w.pageCount--
 		}

@@ -84,8 +84,10 @@ func (m *callMemory) Reserve(byteCount int64) error {
 func (m *callMemory) IsQueueing() bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.largeBytes == 0 && m.account.Calls.HasWaiter(m.owner)
+	return m.largeBytes == 0 && m.hasWaitingOwner()
 }
+
+func (m *callMemory) hasWaitingOwner() bool { return m.account.Calls.HasWaiter(m.owner) }
 
 func (m *callMemory) Defer(byteCount int64) error {
 	m.refusedBytes.Add(byteCount)

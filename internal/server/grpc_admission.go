@@ -62,22 +62,19 @@ func sendResponse(stream grpc.ServerStream, memory *callMemory, response any) er
 	return sendBuffers(stream, buffers)
 }
 
-// sendAndWait is sendResponse for a message whose caller accounts for it.
-func sendAndWait(stream grpc.ServerStream, message any) error {
-	buffers, err := wire.Codec{}.Marshal(message)
-	if err != nil {
-		return err
-	}
-	return sendBuffers(stream, buffers)
+// queueBuffers closes freed once gRPC has sent buffers.
+func queueBuffers(stream grpc.ServerStream, buffers mem.BufferSlice) (freed <-chan struct{}, err error) {
+	pool := closingPool{freed: make(chan struct{})}
+	return pool.freed, stream.SendMsg(append(buffers, mem.NewBuffer(&emptyPooledData, pool)))
 }
 
 func sendBuffers(stream grpc.ServerStream, buffers mem.BufferSlice) error {
-	pool := closingPool{freed: make(chan struct{})}
-	if err := stream.SendMsg(append(buffers, mem.NewBuffer(&emptyPooledData, pool))); err != nil {
+	freed, err := queueBuffers(stream, buffers)
+	if err != nil {
 		return err
 	}
 	select {
-	case <-pool.freed:
+	case <-freed:
 		return nil
 	case <-stream.Context().Done():
 		return stream.Context().Err()

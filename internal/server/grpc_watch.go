@@ -52,8 +52,9 @@ func (s *grpcService) Watch(request *pb.WatchRequest, stream grpc.ServerStreamin
 	watch, err := decodeWatchRequest(request)
 	if err == nil {
 		memory := kvclient.GetReservation(ctx).(*callMemory)
-		memory.releaseExcess(int64(len(watch.query.Cursor)))
-		err = serveWatch(ctx, s.config, memory, watch, func(events []kvclient.Event) error { return sendEvents(stream, events) })
+		messages := newMessageStream(stream)
+		err = serveWatch(ctx, s.config, memory, watch, messages)
+		messages.awaitQueuedMessage(memory, s.config.Closing)
 	}
 	if err != nil {
 		return convertToGRPCError(err)
@@ -61,7 +62,7 @@ func (s *grpcService) Watch(request *pb.WatchRequest, stream grpc.ServerStreamin
 	return nil
 }
 
-func sendEvents(stream grpc.ServerStream, events []kvclient.Event) error {
+func (s *messageStream) sendEvents(events []kvclient.Event) error {
 	response, byteCount := &pb.WatchResponse{}, 0
 	for index, event := range events {
 		encoded := &pb.Event{
@@ -69,7 +70,7 @@ func sendEvents(stream grpc.ServerStream, events []kvclient.Event) error {
 			Key: event.Key, Value: event.Value, Timestamp: uint64(event.Timestamp), Cursor: event.Cursor, ExpiresAt: uint64(event.ExpiresAt), Expired: event.IsExpired,
 		}
 		if response.Events, byteCount = append(response.Events, encoded), byteCount+encoded.SizeVT(); byteCount >= watchChunkBytes || index == len(events)-1 {
-			if err := sendAndWait(stream, response); err != nil {
+			if err := s.sendMessage(response); err != nil {
 				return err
 			}
 			response.Events, byteCount = response.Events[:0], 0

@@ -3,6 +3,9 @@ package server
 import (
 	"encoding/json"
 	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/admission"
@@ -58,11 +61,9 @@ func (h *httpHandler) streamWatch(writer http.ResponseWriter, request *http.Requ
 	if in.fail(memory.reserveBase(2 * admission.GoroutineBytes)); in.err != nil {
 		return false, in.err
 	}
-	memory.releaseExcess(int64(len(watch.query.Cursor)))
-	stream := &lineStream{writer: writer, controller: http.NewResponseController(writer)}
-	err = serveWatch(request.Context(), h.config, memory, watch, func(events []kvclient.Event) error {
-		return stream.sendEvents(events, watch.query.IsKeysOnly)
-	})
+	stream := &lineStream{writer: writer, controller: http.NewResponseController(writer), isKeysOnly: watch.query.IsKeysOnly}
+	defer stream.close()
+	err = serveWatch(request.Context(), h.config, memory, watch, stream)
 	if err == nil || !stream.hasStarted {
 		return stream.hasStarted, err
 	}
@@ -76,13 +77,39 @@ func (h *httpHandler) streamWatch(writer http.ResponseWriter, request *http.Requ
 type lineStream struct {
 	writer     http.ResponseWriter
 	controller *http.ResponseController
+	isKeysOnly bool
 	hasStarted bool
+	sentBytes  atomic.Int64
+	// mutex guards the write deadline, which isClosed makes final. HTTP/2 forbids to set it after the handler has returned.
+	mutex    sync.Mutex
+	isClosed bool
 }
 
-func (s *lineStream) sendEvents(events []kvclient.Event, isKeysOnly bool) error {
+func (s *lineStream) getSentBytes() int64 { return s.sentBytes.Load() }
+
+func (s *lineStream) abort() {
+	s.setDeadline(-time.Second)
+	s.close()
+}
+
+func (s *lineStream) close() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isClosed = true
+}
+
+func (s *lineStream) setDeadline(timeout time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.isClosed {
+		_ = s.controller.SetWriteDeadline(time.Now().Add(timeout)) // The write reports a closed connection.
+	}
+}
+
+func (s *lineStream) sendEvents(events []kvclient.Event) error {
 	var lines []byte
 	for index := range events {
-		if lines = apijson.AppendEvent(lines, &events[index], isKeysOnly); len(lines) >= watchChunkBytes || index == len(events)-1 {
+		if lines = apijson.AppendEvent(lines, &events[index], s.isKeysOnly); len(lines) >= watchChunkBytes || index == len(events)-1 {
 			if err := s.write(lines, transferTimeout); err != nil {
 				return err
 			}
@@ -101,9 +128,14 @@ func (s *lineStream) write(lines []byte, timeout time.Duration) error {
 		header.Set("X-Accel-Buffering", "no")
 		header.Set("Cache-Control", "no-store, no-transform")
 	}
-	_ = s.controller.SetWriteDeadline(time.Now().Add(timeout)) // The write reports a closed connection.
-	_, err := s.writer.Write(lines)
-	return err
+	s.setDeadline(timeout)
+	for piece := range slices.Chunk(lines, watchPieceBytes) {
+		if _, err := s.writer.Write(piece); err != nil {
+			return err
+		}
+		s.sentBytes.Add(int64(len(piece)))
+	}
+	return nil
 }
 
 func servePartitionCursor(in *input) (response, error) {

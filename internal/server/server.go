@@ -18,6 +18,7 @@ import (
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/diagnosis"
 	"github.com/driftproof/driftproof/internal/kvclient"
+	"github.com/driftproof/driftproof/internal/kvclient/router"
 	"github.com/driftproof/driftproof/internal/security/auth"
 	"github.com/driftproof/driftproof/internal/server/apijson"
 	"github.com/driftproof/driftproof/internal/testing/faults"
@@ -74,7 +75,7 @@ func runSession[T any](ctx context.Context, config *Config, timeout time.Duratio
 		delayed, cancel := context.WithCancel(context.WithoutCancel(ctx))
 		defer cancel()
 		defer context.AfterFunc(ctx, func() { time.AfterFunc(wire.DefaultTimeout, cancel) })()
-		ctx = delayed
+		ctx = router.WithShortageCheck(delayed, memory.hasWaitingOwner)
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()

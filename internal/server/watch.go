@@ -20,6 +20,10 @@ const (
 	maxWatchRequestBytes = kvclient.MaxTokenLength + maxDocumentBytes
 	// watchChunkBytes ends a write or a message after the event that reaches it.
 	watchChunkBytes = 64 << 10
+	// watchPieceBytes is the unit in which the progress of a stream is counted.
+	watchPieceBytes = 16 << 10
+	// cursorCopyCount counts a cursor as text, decoded, and as the next one.
+	cursorCopyCount = 3
 	// closingTimeout is how long a stopping node waits for a consumer that does not read.
 	closingTimeout = 500 * time.Millisecond
 )
@@ -41,8 +45,17 @@ func (r *watchRequest) parseDurations(maxDelay, progressInterval, hold *string) 
 		parseOptionalDuration("progress_interval", progressInterval, &r.query.ProgressInterval), parseOptionalDuration("hold", hold, &r.query.Hold))
 }
 
-// serveWatch passes events to send until the watch, ctx, the caller's token or the node ends. send returns once they have left the process.
-func serveWatch(ctx context.Context, config *Config, memory *callMemory, request *watchRequest, send func([]kvclient.Event) error) error {
+// eventStream is the response of a watch. Other calls may share its connection, so a stall is measured and ended on the stream.
+type eventStream interface {
+	// sendEvents returns once events have left the process.
+	sendEvents(events []kvclient.Event) error
+	// getSentBytes and abort may be called on any goroutine. abort makes sendEvents fail.
+	getSentBytes() int64
+	abort()
+}
+
+// serveWatch passes events to stream until the watch, ctx, the caller's token or the node ends.
+func serveWatch(ctx context.Context, config *Config, memory *callMemory, request *watchRequest, stream eventStream) error {
 	db, err := config.GetDB()
 	if err != nil {
 		return err
@@ -63,11 +76,23 @@ func serveWatch(ctx context.Context, config *Config, memory *callMemory, request
 	metrics := config.Watches.Open()
 	defer metrics.Close()
 	polls := &pollMemory{call: memory, pages: map[*admission.Reservation]bool{}}
-	consumer := kvclient.Consumer{Reserve: polls.reserve, Deliver: func(events []kvclient.Event) error {
+	tasks := memory.newStreamReservation()
+	defer tasks.Release()
+	reserveTasks := func(byteCount int64) error {
+		if byteCount += cursorCopyCount * int64(len(request.query.Cursor)); !tasks.TryResize(byteCount) {
+			return tasks.DescribeShortage(byteCount)
+		}
+		return nil
+	}
+	if err := reserveTasks(0); err != nil {
+		return err
+	}
+	memory.releaseExcess(0) // A watch never ends, so it keeps none of the memory for requests.
+	consumer := kvclient.Consumer{Reserve: polls.reserve, ReserveTasks: reserveTasks, Deliver: func(events []kvclient.Event) error {
 		isSending.Store(true)
 		defer isSending.Store(false)
-		defer admission.WatchTransfer(memory.connection.GetSentBytes, polls.isNeeded, memory.connection.Abort)()
-		if err := send(events); err != nil {
+		defer admission.WatchTransfer(stream.getSentBytes, polls.isNeeded, stream.abort)()
+		if err := stream.sendEvents(events); err != nil {
 			return err
 		}
 		metrics.RecordDelivery(summarizeEvents(events))
@@ -97,7 +122,11 @@ func summarizeEvents(events []kvclient.Event) (changeCount int, resolved hlc.Tim
 	return changeCount, resolved
 }
 
-// pollMemory charges the polls of one watch, and their responses until the consumer has read them.
+func (m *callMemory) newStreamReservation() *admission.Reservation {
+	return new(m.account.Small.NewReservation(m.owner.WithClass(admission.OpenStreams), nil))
+}
+
+// pollMemory charges the responses to the polls of one watch until the consumer has read them.
 type pollMemory struct {
 	call  *callMemory
 	mutex sync.Mutex
@@ -107,13 +136,13 @@ type pollMemory struct {
 
 func (m *pollMemory) reserve(byteCount int64) (release func(), err error) {
 	if byteCount <= admission.SmallBytes {
-		small := m.call.account.Small.NewReservation(m.call.owner.WithClass(admission.OpenStreams), nil)
+		small := m.call.account.Small.NewReservation(m.call.owner.WithClass(admission.Events), nil)
 		if !small.TryResize(byteCount) {
 			return nil, small.DescribeShortage(byteCount)
 		}
 		return small.Release, nil
 	}
-	page := new(m.call.account.Calls.NewReservation(m.call.owner.WithClass(admission.OpenStreams), m.call.connection))
+	page := new(m.call.account.Calls.NewReservation(m.call.owner.WithClass(admission.Events), m.call.connection))
 	if !page.TryResize(byteCount) {
 		return nil, page.DescribeShortage(byteCount)
 	}

@@ -40,3 +40,4 @@ With the full weight that small data has, the eighth unread list on the smallest
 ## Since then
 
 A slow upload [lends the memory that it does not need yet](../decisions/lending-upload-memory.md), which closed the open case above.
+It did not help once a quarter of a batch had arrived, so there is now [a reserve for uploads](../decisions/upload-reserve-and-watch-limit.md).

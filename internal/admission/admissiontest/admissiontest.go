@@ -19,13 +19,13 @@ func FillShare(t testing.TB, queue *admission.Queue, owner admission.Owner) (rel
 	return memory.Release
 }
 
-// FillQueue gives all that remains of queue and its reserve to owners of its own, until release.
+// FillQueue gives all that remains of queue and its reserves to owners of its own, until release.
 func FillQueue(t testing.TB, queue *admission.Queue) (release func()) {
 	var holders []*admission.Reservation
 	for byteCount := int64(1 << 40); byteCount > 0; {
-		memory := new(queue.NewReservation(admission.Owner{TenantName: t.Name() + rand.Text()}, nil))
+		memory, _ := queue.NewRequestReservation(admission.Owner{TenantName: t.Name() + rand.Text()}, 0)
 		if memory.TryResize(byteCount) {
-			holders = append(holders, memory)
+			holders = append(holders, &memory)
 		} else {
 			byteCount /= 2
 		}

@@ -68,6 +68,9 @@ func (d *leaderDelivery) selectNode(ctx context.Context) *wire.Response {
 			request.RelayToNodeId = uint64(d.search.getRelayTarget(route, d.node))
 			return nil
 		}
+		if d.yieldsMemory(ctx) {
+			return wire.Refusef(wire.Code_CODE_UNAVAILABLE, "shard %d has not served for %v, and other requests wait for the memory of this one", request.ShardId, shardOutageDelay)
+		}
 		d.search.awaitNextRound(ctx, &d.delivery, route)
 	}
 	return d.conclude(d.describeFailure(ctx))

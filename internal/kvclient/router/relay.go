@@ -3,8 +3,6 @@ package router
 import (
 	"sync"
 	"time"
-
-	"github.com/driftproof/driftproof/internal/base/keyspace"
 )
 
 const (
@@ -17,24 +15,24 @@ const (
 
 type outage struct{ firstFailureAt, lastFailureAt time.Time }
 
-// outageTable holds the nodes whose calls fail. A successful call does not touch it.
-type outageTable struct {
+// outageTable holds the nodes or shards whose calls fail. A successful call does not touch it.
+type outageTable[ID comparable] struct {
 	mutex   sync.Mutex
-	outages map[keyspace.NodeID]outage
+	outages map[ID]outage
 }
 
-// recordFailure reports whether calls to node have failed for relayDelay.
-func (t *outageTable) recordFailure(node keyspace.NodeID, now time.Time) (needsRelay bool) {
+// recordFailure returns for how long calls to id have failed, without a pause above resetTimeout.
+func (t *outageTable[ID]) recordFailure(id ID, now time.Time, resetTimeout time.Duration) time.Duration {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	current := t.outages[node]
-	if now.Sub(current.lastFailureAt) > outageResetTimeout {
+	current := t.outages[id]
+	if now.Sub(current.lastFailureAt) > resetTimeout {
 		current.firstFailureAt = now
 	}
 	current.lastFailureAt = now
 	if t.outages == nil {
-		t.outages = map[keyspace.NodeID]outage{}
+		t.outages = map[ID]outage{}
 	}
-	t.outages[node] = current
-	return now.Sub(current.firstFailureAt) >= relayDelay
+	t.outages[id] = current
+	return now.Sub(current.firstFailureAt)
 }

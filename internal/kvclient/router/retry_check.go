@@ -23,3 +23,23 @@ func (d *delivery) isObsolete(ctx context.Context) bool {
 	isObsolete, _ := ctx.Value(retryCheckKey{}).(func(time.Duration) bool)
 	return isObsolete != nil && isObsolete(d.now.Sub(d.startedAt))
 }
+
+const (
+	// shardOutageDelay exceeds the time of a failover, and shardOutageResetTimeout that between two rounds of attempts.
+	shardOutageDelay, shardOutageResetTimeout = 2 * time.Second, time.Second
+)
+
+type shortageCheckKey struct{}
+
+// WithShortageCheck makes a request under the returned context fail early while isMemoryNeeded, if its shard is unavailable.
+// Its retries would otherwise keep that memory from the requests to other shards. A write with an unresolved attempt continues.
+func WithShortageCheck(ctx context.Context, isMemoryNeeded func() bool) context.Context {
+	return context.WithValue(ctx, shortageCheckKey{}, isMemoryNeeded)
+}
+
+// yieldsMemory follows a round of attempts in which no replica has served the request.
+func (d *delivery) yieldsMemory(ctx context.Context) bool {
+	isMemoryNeeded, _ := ctx.Value(shortageCheckKey{}).(func() bool)
+	return isMemoryNeeded != nil && d.router.shardOutages.recordFailure(d.request.ShardId, d.now, shardOutageResetTimeout) >= shardOutageDelay &&
+		!d.isUnresolved && isMemoryNeeded()
+}

@@ -51,7 +51,8 @@ type Router struct {
 	zone          string
 	cache         *cache
 	refresher     *refresher
-	outages       outageTable
+	outages       outageTable[keyspace.NodeID]
+	shardOutages  outageTable[uint64]
 	followerReads latencyTable
 	probes        probeTable
 	backpressure  backpressure

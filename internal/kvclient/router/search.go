@@ -87,7 +87,7 @@ func (s *leaderSearch) claimNode(node keyspace.NodeID) bool {
 // observeRefusal takes the hint from the response of the node that was selected last. response may be nil.
 func (s *leaderSearch) observeRefusal(node keyspace.NodeID, response *wire.Response) {
 	s.hint = keyspace.NodeID(response.GetRoute().GetLeaderNodeId())
-	if response == nil && s.router.outages.recordFailure(node, s.router.runtime.Now()) {
+	if response == nil && s.router.outages.recordFailure(node, s.router.runtime.Now(), outageResetTimeout) >= relayDelay {
 		s.unreachable = node
 	}
 	// After these two codes the leader is right, and the request has a corrected first_attempt.

@@ -19,8 +19,9 @@ type Watch struct {
 	Events []kvclient.Event
 	// AfterDelivery, if not nil, follows each batch of events, and may block.
 	AfterDelivery func()
-	// Reserve is that of kvclient.Consumer.
-	Reserve func(byteCount int64) (release func(), err error)
+	// Reserve and ReserveTasks are those of kvclient.Consumer.
+	Reserve      func(byteCount int64) (release func(), err error)
+	ReserveTasks func(byteCount int64) error
 
 	client   *Client
 	tenant   kvclient.TenantInfo
@@ -77,7 +78,7 @@ func (w *Watch) runUntilDone(ctx context.Context) error {
 	if w.tenant.Name != "" {
 		watch = w.client.openTenant(w.tenant).Watch
 	}
-	err := watch(ctx, w.Query, kvclient.Consumer{Deliver: w.deliver, Reserve: w.Reserve})
+	err := watch(ctx, w.Query, kvclient.Consumer{Deliver: w.deliver, Reserve: w.Reserve, ReserveTasks: w.ReserveTasks})
 	code := wire.CodeOf(err)
 	c.counts["watch "+code.Name()]++
 	c.Logf("watch of tenant %d ends at %d; error: %v", w.tenant.ID, w.recorder.Resolved, err)
