@@ -19,7 +19,7 @@ first-in, first-out alone makes every client behind a shared address time out. A
 ## Evicted handshakes
 
 **Limit.** With 512 descriptors, a full `unauthenticated` class evicts a handshake 250 ms after accepting it, or after 16 ms while it waits for its turn. Beside 768 connections of a flood from the same address,
-a node with one core closed 16 to 21 of 30 valid connections. `TestHandshakesCompleteBesideAFloodFromTheirAddress` showed it, and was removed when this became a [stated limit](../../docs/security.md#limits).
+a node with one core closed 16 to 21 of 30 valid connections. `TestHandshakesCompleteBesideAFloodFromTheirAddress` shows it, and is expected to fail.
 
 Starting the 250 ms again at the turn lowered the failures on two cores from 28, 20 and 25% to 18, 20 and 15%, in alternating runs, and was not kept.
 Evicting no waiter was rejected by calculation: the kernel's backlog would drain at the rate of the turns, here in over 3 s, and a Go client waits 2 s. Before its handshake, nothing distinguishes a valid caller from the flood.

@@ -22,4 +22,5 @@ No get failed with the fix. The runs used its first version, so the row of 256 c
 **Cost.** The clients of a tenant that open a connection for each request are slowed to that rate.
 
 **Left.** A delay of 500 ms holds only 64 callers for each core to the rate. More make up to two handshakes a second each. A request that a full `client` class refuses has no delay.
-`TestHandshakesOfALargeFleetAreLimited` showed that, and was removed when it became a [stated limit](../../docs/security.md#limits). A longer delay would make Go clients dial again.
+`TestHandshakesOfALargeFleetAreLimited` shows that, and is expected to fail. A longer delay would make Go clients dial again.
+Holding the next handshakes of the fleet's addresses was rejected on paper: behind a proxy, it would keep other tenants from connecting.

@@ -14,6 +14,8 @@ On real nodes, all 56 new connections succeeded, with clients that back off and 
 
 **Cost.** After a CA file or certificate is corrected, a client needs up to 15 s to dial again. So does a node that forwards requests.
 
-**Left.** A restarted node must see each address fail twice, at 64 handshakes a second for each core. New callers are delayed until it has.
-That is a [stated limit](../../docs/security.md#limits). `TestFleetWithAnOutdatedCADelaysNoNewHostOnceItsFailuresAreRecorded` covers the time afterwards. With 500 addresses and one core's limiter in simulated time, a new caller's first attempt times out after 5 s.
-An immediate repeat is admitted, because its address keeps its position in the round. By calculation, every address has failed twice after 16 s.
+**After a restart.** A restarted node must see each address fail twice, at 64 handshakes a second for each core, which takes 16 s for 500. A new caller's attempt waited behind all of them, and timed out after 5 s.
+The failing test was once deleted, which an independent model found. Every second turn now goes to the newest address that has had neither a turn nor a failure.
+`TestFleetWithAnOutdatedCADelaysNoNewHostAfterARestart` fails without that. The round of the other addresses can take twice as long.
+
+**Left.** A caller that arrives among the fleet's first attempts still waits behind some of them.

@@ -10,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/driftproof/driftproof/internal/testing/knownissue"
 )
 
 // connectClient waits as a new connection of owner does, and returns for how long.
@@ -48,20 +50,23 @@ func TestFleetWithOneTokenIsSlowedAndDelaysNoOtherOwner(t *testing.T) {
 	})
 }
 
-// startLargeFleet has 1,000 hosts of one owner connect with pauses of 1 s until the test ends.
-func startLargeFleet(t *testing.T, limiter *Limiter) {
+// startLargeFleet has 1,000 hosts of one owner connect with pauses of 1 s until the test ends, and returns the number of their connections.
+func startLargeFleet(t *testing.T, limiter *Limiter) *atomic.Int64 {
+	var connectionCount atomic.Int64
 	var clients sync.WaitGroup
 	for index := range 1000 {
 		host := netip.AddrFrom4([4]byte{198, 18, byte(index >> 8), byte(index)})
 		clients.Go(func() {
 			for time.Sleep(time.Duration(index) * time.Millisecond); t.Context().Err() == nil; time.Sleep(time.Second) {
 				if limiter.handshakes.awaitTurn(host, nil) == nil {
+					connectionCount.Add(1)
 					time.Sleep(limiter.attributeHandshake("fleet"))
 				}
 			}
 		})
 	}
 	t.Cleanup(clients.Wait)
+	return &connectionCount
 }
 
 func TestLargeFleetDelaysNoPeerOrOtherTenant(t *testing.T) {
@@ -74,6 +79,16 @@ func TestLargeFleetDelaysNoPeerOrOtherTenant(t *testing.T) {
 			require.Zero(t, connectClient(t, limiter, otherHost, "other"), "delay of another tenant")
 		}
 		require.Greater(t, connectClient(t, limiter, otherHost, "fleet"), maxOwnerDelay/2, "delay of the fleet")
+	})
+}
+
+func TestHandshakesOfALargeFleetAreLimited(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const duration = 20 * time.Second
+		connectionCount := startLargeFleet(t, &Limiter{handshakes: newHandshakeLimiter(1)})
+		time.Sleep(duration)
+		maxCount := int64((ownerBurst+duration)/time.Second) * (ownerRateFactor + 1) * handshakesPerCore
+		require.LessOrEqual(knownissue.ExpectFailure(t), connectionCount.Load(), maxCount, "handshakes, against the owner's rate plus the anonymous one")
 	})
 }
 

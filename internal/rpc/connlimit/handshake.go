@@ -32,6 +32,8 @@ var errHandshakeRate = errors.New("the node has reached its rate limit for TLS h
 // All hosts whose credentials were refused, or whose handshakes fail, count as one. A fleet with a revoked token or an outdated CA redials without end,
 // and would otherwise make a round of turns longer than every other caller's timeout. The hosts of each Class have their own round,
 // and the classes alternate, so no number of other hosts delays one that has authenticated as a peer.
+// Every second turn of a class goes to the last of its hosts that has had neither a turn nor a failure. After a restart, nothing is known of
+// such a fleet, and a later caller would otherwise wait for all of it.
 type handshakeLimiter struct {
 	interval time.Duration
 	tokens   *rate.Limiter
@@ -40,9 +42,11 @@ type handshakeLimiter struct {
 	// turns has the values of queues, by the class of their hosts, the next one first.
 	turns     [ClassCount][]*hostQueue
 	lastClass Class
-	queues    map[netip.Addr]*hostQueue
-	hosts     map[netip.Addr]hostRecord
-	failures  map[netip.Addr]handshakeFailures
+	// isNewHostNext alternates with each turn of a class.
+	isNewHostNext [ClassCount]bool
+	queues        map[netip.Addr]*hostQueue
+	hosts         map[netip.Addr]hostRecord
+	failures      map[netip.Addr]handshakeFailures
 	// isScheduled is set while a call of admitWaiters is pending.
 	isScheduled bool
 }
@@ -73,6 +77,8 @@ type hostQueue struct {
 	// waiters has the oldest first. Each is closed to admit its handshake.
 	waiters      []chan struct{}
 	isNewestNext bool
+	// isNew is set until the first turn of a host without a recent failure.
+	isNew bool
 }
 
 func newHandshakeLimiter(coreCount int) *handshakeLimiter {
@@ -103,7 +109,7 @@ func (l *handshakeLimiter) awaitTurn(host netip.Addr, aborted <-chan struct{}) e
 	}
 	queue := l.queues[host]
 	if queue == nil {
-		queue = &hostQueue{host: host}
+		queue = &hostQueue{host: host, isNew: host.IsValid() && l.failures[host].getRecentCount() == 0}
 		l.queues[host], l.turns[class] = queue, append(l.turns[class], queue)
 	}
 	queue.waiters = append(queue.waiters, admitted)
@@ -165,8 +171,7 @@ func (l *handshakeLimiter) admitWaiters() {
 		if len(l.turns[class]) == 0 {
 			continue
 		}
-		queue := l.turns[class][0]
-		l.turns[class] = l.turns[class][1:]
+		queue := l.takeTurn(class)
 		if queue.admitNext() {
 			l.tokens.Reserve()
 		}
@@ -185,6 +190,19 @@ func (l *handshakeLimiter) admitWaiters() {
 			l.admitWaiters()
 		})
 	}
+}
+
+// takeTurn removes the next queue from the turns of class. It requires l.mutex.
+func (l *handshakeLimiter) takeTurn(class Class) *hostQueue {
+	turns, next := l.turns[class], 0
+	if l.isNewHostNext[class] = !l.isNewHostNext[class]; l.isNewHostNext[class] {
+		for next = len(turns) - 1; next > 0 && !turns[next].isNew; {
+			next--
+		}
+	}
+	queue := turns[next]
+	queue.isNew, l.turns[class] = false, slices.Delete(turns, next, next+1)
+	return queue
 }
 
 // admitNext returns false if every waiter has left.

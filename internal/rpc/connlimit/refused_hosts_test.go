@@ -55,7 +55,7 @@ func TestFleetWithARevokedTokenDelaysNoOtherHost(t *testing.T) {
 	})
 }
 
-func TestFleetWithAnOutdatedCADelaysNoNewHostOnceItsFailuresAreRecorded(t *testing.T) {
+func TestFleetWithAnOutdatedCADelaysNoNewHostAfterARestart(t *testing.T) {
 	const hostCount, dialTimeout = 500, 2 * time.Second
 	synctest.Test(t, func(t *testing.T) {
 		limiter := newHandshakeLimiter(1)
@@ -72,10 +72,17 @@ func TestFleetWithAnOutdatedCADelaysNoNewHostOnceItsFailuresAreRecorded(t *testi
 			})
 			time.Sleep(time.Millisecond)
 		}
+		isAdmitted := func(host netip.Addr) bool {
+			startedAt := time.Now()
+			return limiter.awaitTurn(host, nil) == nil && time.Since(startedAt) < dialTimeout
+		}
+		require.True(t, isAdmitted(otherHost), "before the limiter has recorded the failures of each host")
+		for index := range byte(20) {
+			time.Sleep(time.Second)
+			require.True(t, isAdmitted(netip.AddrFrom4([4]byte{198, 19, 0, index})), "%d s after the restart", index+1)
+		}
 		time.Sleep(2 * time.Minute)
-		startedAt := time.Now()
-		require.NoError(t, limiter.awaitTurn(otherHost, nil))
-		require.Less(t, time.Since(startedAt), dialTimeout)
+		require.True(t, isAdmitted(otherHost), "after the limiter has recorded the failures of each host")
 	})
 }
 
