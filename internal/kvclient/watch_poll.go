@@ -146,7 +146,9 @@ func (w *watcher) sendPoll(ctx context.Context, request *wire.Request, refusedBy
 			return pollResult{response: wire.ErrorResponse(err), refusedBytes: refusedBytes}
 		}
 		request.Poll.IsShortPage = request.Poll.MaxBytes == 0
-		result.response = w.session.db.routeRequest(ctx, request)
+		if result.response = w.session.db.routeRequest(ctx, request); result.response.Code == wire.Code_CODE_OVERLOADED {
+			result.refusedBytes = refusedBytes
+		}
 	}
 	var byteCount, largestBytes int
 	for _, item := range result.response.Items {

@@ -10,4 +10,4 @@
 
 **Test.** `TestLargeValueIsPolledAgainOnlyWithItsMemory`.
 
-**Cost.** None. A value is sent up to twice.
+**Cost.** None. A value is sent up to twice, and a leader without memory reads it once more: 1,482 reads for the 500 watches.
