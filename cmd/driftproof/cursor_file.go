@@ -63,6 +63,35 @@ func readCursor(path string) (string, error) {
 	return string(content), err
 }
 
+// cursorOutput is the output that a cursor covers. A cursor file must not get ahead of it.
+type cursorOutput struct {
+	// file is nil unless the output is a regular file.
+	file *os.File
+	// isPipe is also set for a socket. A write to either succeeds although its reader may never handle the data.
+	isPipe bool
+}
+
+func inspectCursorOutput(output *os.File) (cursorOutput, error) {
+	status, err := output.Stat()
+	switch {
+	case err != nil:
+		return cursorOutput{}, err
+	case status.Mode().IsRegular():
+		return cursorOutput{file: output}, nil
+	}
+	return cursorOutput{isPipe: status.Mode()&fs.ModeDevice == 0}, nil
+}
+
+// saveCursorAfter first makes output durable, so that a power loss cannot keep the cursor and lose the changes before it.
+func (f *cursorFile) saveCursorAfter(output cursorOutput, cursor string) error {
+	if output.file != nil {
+		if err := output.file.Sync(); err != nil {
+			return err
+		}
+	}
+	return f.saveCursor(cursor)
+}
+
 // saveCursor replaces the file atomically and durably.
 func (f *cursorFile) saveCursor(cursor string) error {
 	next, err := f.createReplacement()

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"os"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -66,6 +67,7 @@ func newScanCommand() *cobra.Command {
 	isReverse := command.Flags().Bool("reverse", false, "list the keys in descending order")
 	isKeysOnly := command.Flags().Bool("keys-only", false, "do not read the values")
 	cursorPath := command.Flags().String("cursor-file", "", "list only the changes since the cursor in this file, if it exists, and then save the next cursor there")
+	nextCursorPath := command.Flags().String("next-cursor-file", "", "save the next cursor here instead, for a pipe's reader to rename once it has stored the changes")
 	for _, name := range []string{"limit", "page-token", "reverse"} {
 		command.MarkFlagsMutuallyExclusive("cursor-file", name)
 	}
@@ -81,11 +83,14 @@ func newScanCommand() *cobra.Command {
 			format = keysOnlyFormat
 		}
 		query := client.ScanQuery{Prefix: prefixKey, Start: startKey, End: endKey, IsReverse: *isReverse, IsKeysOnly: *isKeysOnly}
-		if !command.Flags().Changed("cursor-file") {
-			_, err := flags.printScan(command, format, query)
-			return err
+		switch {
+		case command.Flags().Changed("cursor-file"):
+			return flags.printChanges(command, format, query, *cursorPath, *nextCursorPath)
+		case *nextCursorPath != "":
+			return errors.New("--next-cursor-file needs --cursor-file")
 		}
-		return flags.printChanges(command, format, query, *cursorPath)
+		_, err := flags.printScan(command, format, query)
+		return err
 	}
 	return command
 }
@@ -101,18 +106,30 @@ func (f *pageFlags) printScan(command *cobra.Command, format itemFormat, query c
 	return cursor, err
 }
 
-// printChanges advances the cursor in the file at path only after it has printed all pages.
-func (f *pageFlags) printChanges(command *cobra.Command, format itemFormat, query client.ScanQuery, path string) error {
+// printChanges saves the next cursor at nextPath, or at path if that is empty, only after it has printed all pages.
+func (f *pageFlags) printChanges(command *cobra.Command, format itemFormat, query client.ScanQuery, path, nextPath string) error {
 	file, err := openCursorFile(path)
 	if err != nil {
 		return err
 	}
 	query.WithCursor, query.Cursor = true, file.cursor
+	output, err := inspectCursorOutput(os.Stdout)
+	switch {
+	case err != nil:
+	case nextPath != "":
+		file, err = openCursorFile(nextPath)
+	case output.isPipe:
+		err = errors.New("the output is a pipe, whose reader could miss the changes that --cursor-file has passed; " +
+			"redirect it to a file, or pass --next-cursor-file and rename that file once the reader has succeeded")
+	}
+	if err != nil {
+		return err
+	}
 	cursor, err := f.printScan(command, addOperationColumn(format), query)
 	if err != nil {
 		return err
 	}
-	return file.saveCursor(cursor)
+	return file.saveCursorAfter(output, cursor)
 }
 
 // addOperationColumn distinguishes a delete from an empty value.

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"os"
+	"regexp"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -23,6 +25,9 @@ type watchFlags struct {
 	isAllTenants            bool
 	cursorPath              string
 	partitionCount          int
+	// cursorFile is nil without --cursor-file.
+	cursorFile *cursorFile
+	output     cursorOutput
 }
 
 func newWatchCommand() *cobra.Command {
@@ -44,8 +49,8 @@ func newWatchCommand() *cobra.Command {
 	f.since = addTimestampFlag(command, "since", "start above this timestamp, unless the cursor file exists")
 	flags.BoolVar(&f.query.WithInitialScan, "initial-scan", false, "first print the values at the start, unless the cursor file exists")
 	flags.BoolVar(&f.query.IsKeysOnly, "keys-only", false, "omit the values")
-	flags.StringVar(&f.cursorPath, "cursor-file", "", "continue from the cursor in this file, if it exists, and save each new cursor there")
-	flags.IntVar(&f.partitionCount, "partitions", 0, "print no change, and divide the watch between at most this many new cursor files, whose names end in .1, .2 and so on")
+	flags.StringVar(&f.cursorPath, "cursor-file", "", "continue from the cursor in this file, if it exists, and save each new cursor there unless the output is a pipe")
+	flags.IntVar(&f.partitionCount, "partitions", 0, "print no change, and divide the watch between this many new cursor files, whose names end in .1, .2 and so on")
 	maxDelay := addPositiveDurationFlag(command, "max-delay", 0, "longest wait of a change for others (default 2ms, or 50ms for all tenants)")
 	progressInterval := addPositiveDurationFlag(command, "progress-interval", 0, "how often the cursor of idle keys advances (default 1s)")
 	hold := addPositiveDurationFlag(command, "hold", 0, "keep the cursor valid for this long after the watch ends, by a snapshot")
@@ -68,7 +73,7 @@ func newWatchCommand() *cobra.Command {
 	return command
 }
 
-func (f *watchFlags) run(command *cobra.Command) (err error) {
+func (f *watchFlags) run(command *cobra.Command) error {
 	var errs [4]error
 	if f.key != "" {
 		f.query.Key, errs[0] = f.decodeKey(f.key)
@@ -79,12 +84,10 @@ func (f *watchFlags) run(command *cobra.Command) (err error) {
 	if err := errors.Join(errs[:]...); err != nil {
 		return err
 	}
-	var file *cursorFile
 	if f.cursorPath != "" {
-		if file, err = openCursorFile(f.cursorPath); err != nil {
+		if err := f.loadCursor(command); err != nil {
 			return err
 		}
-		f.query.Cursor = file.cursor
 	}
 	return f.client.runConnected(command, func(ctx context.Context, cluster *connection) error {
 		events, err := f.openWatch(ctx, command.Context(), cluster)
@@ -93,22 +96,56 @@ func (f *watchFlags) run(command *cobra.Command) (err error) {
 		}
 		for event, err := range events {
 			switch {
-			case errors.Is(err, context.Canceled): // A signal is the normal end.
+			case errors.Is(err, context.Canceled) && f.partitionCount == 0: // A signal is the normal end.
 				return nil
 			case err != nil:
 				return err
 			case f.partitionCount > 0:
 				return savePartitions(cluster.printer, f.cursorPath, event.Cursor, f.partitionCount)
 			}
-			if err = f.printEvent(cluster.printer, kvclient.Event(event)); err == nil && file != nil && event.Type == client.EventResolved {
-				err = file.saveCursor(event.Cursor)
+			if err := f.recordCursor(event); err != nil {
+				return err
 			}
-			if err != nil {
+			if err := f.printEvent(cluster.printer, kvclient.Event(event)); err != nil {
 				return err
 			}
 		}
 		return nil
 	})
+}
+
+// partitionPathPattern matches the names that savePartitions gives.
+var partitionPathPattern = regexp.MustCompile(`\.[1-9][0-9]{0,3}$`)
+
+// loadCursor reads the cursor file, and refuses a use of it that could lose changes or print those of other partitions.
+func (f *watchFlags) loadCursor(command *cobra.Command) (err error) {
+	if f.cursorFile, err = openCursorFile(f.cursorPath); err != nil {
+		return err
+	}
+	if f.query.Cursor = f.cursorFile.cursor; f.partitionCount > 0 {
+		return nil
+	}
+	if f.query.Cursor == "" && partitionPathPattern.MatchString(f.cursorPath) {
+		return fmt.Errorf("--cursor-file %q names a partition, and does not exist; create it with --partitions, or give a new watch a name that does not end in a number", f.cursorPath)
+	}
+	if f.output, err = inspectCursorOutput(os.Stdout); err != nil || !f.output.isPipe {
+		return err
+	}
+	if *f.client.output != outputJSON {
+		return errors.New("the output is a pipe, whose reader could miss the changes that --cursor-file has passed; " +
+			"redirect it to a file, or pass '-o json' and let the reader save the cursor of each resolved event")
+	}
+	command.PrintErrf("The output is a pipe, so its reader must write the cursor of each resolved event to %q.\n", f.cursorPath)
+	return nil
+}
+
+// recordCursor saves the cursor of a resolved event. With a pipe it saves only the start of a new watch, which precedes all output.
+func (f *watchFlags) recordCursor(event client.Event) error {
+	if f.cursorFile == nil || event.Type != client.EventResolved || (f.output.isPipe && f.cursorFile.cursor != "") {
+		return nil
+	}
+	f.cursorFile.cursor = event.Cursor
+	return f.cursorFile.saveCursorAfter(f.output, event.Cursor)
 }
 
 // openWatch finds the tenant within ctx. A cursor and --since continue a tenant that may have been deleted since.
@@ -163,6 +200,9 @@ func savePartitions(output printer, path, cursor string, count int) error {
 	cursors, err := client.PartitionCursor(cursor, count)
 	if err != nil {
 		return err
+	}
+	if len(cursors) < count {
+		return fmt.Errorf("--partitions is %d, but each partition needs a shard and the keys are in %d; lower it, or add shards with 'driftproof cluster split'", count, len(cursors))
 	}
 	files, paths, rows := make([]*cursorFile, len(cursors)), make([]string, len(cursors)), make(table, len(cursors))
 	for index := range cursors {

@@ -103,11 +103,12 @@ func TestWatchContinuesOnEveryInterface(t *testing.T) {
 	require.Equal(t, harness.WatchEvent{Type: "put", TenantID: 1, Key: []byte("parcel/3"), Timestamp: written}, stream.SkipResolved())
 	stream.RequireResolved(written)
 	interrupt()
+	require.NoError(t, os.WriteFile(path, []byte(stream.Cursor), 0o600))
 
 	f.put(tenant, "parcel/4", "a")
 	f.deleteTenant(tenant)
 	f.createTenant("acme", "parcel/5", "a")
-	require.Regexp(t, `^\d+\tput\tparcel/4\n\d+\ttenant_deleted\n$`, f.requireSuccess("", append([]string{"watch"}, arguments...)...))
+	require.Regexp(t, `^\d+\tput\tparcel/4\n\d+\ttenant_deleted\n$`, f.printToFile(append([]string{"watch"}, arguments...)...))
 	files, err := os.ReadDir(filepath.Dir(path))
 	require.NoError(t, err)
 	require.Len(t, files, 1)
