@@ -41,6 +41,9 @@ func TestExportOfAllTenantsRewritesDamagedFiles(t *testing.T) {
 			require.Equal(t, manifest, repaired)
 		}
 	}
+	require.NoError(t, os.WriteFile(path, bytes.Replace(content, []byte(`"value":"2"`), []byte(`"value":"3"`), 1), 0o600))
+	require.Contains(t, f.requireFailure("", "import", "-t", "empty", path), "has a changed")
+	f.runExportAll(directory, "--at", manifest.Timestamp.String())
 	require.Empty(t, f.listSnapshots())
 	other := startFixture(t, localcluster.Config{NodeCount: 1})
 	require.Contains(t, other.requireFailure("", "export-all", directory, "--at", manifest.Timestamp.String()), "is of cluster")

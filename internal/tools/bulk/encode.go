@@ -25,11 +25,10 @@ func (e *exportEncoder) encodePage(items []client.Item) []byte {
 	e.buffer = e.buffer[:0]
 	for index := range items {
 		if e.retained != nil {
-			e.buffer = appendRecord(e.buffer, *e.retained, encodeMarkers(e.itemCount, e.checksum, false))
+			e.appendRetained(false)
 		}
 		e.retained = &items[index]
 		e.itemCount++
-		e.checksum.addRecord(e.retained.Key, uint64(e.retained.Timestamp))
 	}
 	return e.buffer
 }
@@ -39,11 +38,20 @@ func (e *exportEncoder) encodeLast(isComplete bool) []byte {
 	if e.retained == nil {
 		return nil
 	}
-	return appendRecord(e.buffer[:0], *e.retained, encodeMarkers(e.itemCount, e.checksum, isComplete))
+	e.buffer = e.buffer[:0]
+	e.appendRetained(isComplete)
+	return e.buffer
 }
 
-// appendRecord appends item as one line of JSON. Equal arguments give equal bytes.
-func appendRecord(buffer []byte, item client.Item, markers string) []byte {
+func (e *exportEncoder) appendRetained(isLast bool) {
+	start := len(e.buffer)
+	e.buffer = appendFields(e.buffer, *e.retained)
+	e.checksum.addRecord(e.buffer[start:], uint64(e.retained.Timestamp))
+	e.buffer = appendLineEnd(e.buffer, encodeMarkers(e.itemCount, e.checksum, isLast), e.retained.Timestamp)
+}
+
+// appendFields appends the part of item's line that precedes the markers. The checksums of exports depend on these bytes.
+func appendFields(buffer []byte, item client.Item) []byte {
 	buffer = appendBytesField(append(buffer, '{'), "key", item.Key)
 	if item.IsDeleted {
 		buffer = append(buffer, `,"deleted":true`...)
@@ -53,7 +61,11 @@ func appendRecord(buffer []byte, item client.Item, markers string) []byte {
 	if item.ExpiresAt != 0 {
 		buffer = append(strconv.AppendUint(append(buffer, `,"expires_at":"`...), uint64(item.ExpiresAt), 10), '"')
 	}
-	buffer = strconv.AppendUint(append(append(buffer, markers...), timestampPrefix...), uint64(item.Timestamp), 10)
+	return buffer
+}
+
+func appendLineEnd(buffer []byte, markers string, timestamp client.Timestamp) []byte {
+	buffer = strconv.AppendUint(append(append(buffer, markers...), timestampPrefix...), uint64(timestamp), 10)
 	return append(buffer, "\"}\n"...)
 }
 

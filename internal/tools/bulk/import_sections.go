@@ -114,8 +114,9 @@ func indexFile(ctx context.Context, input io.Reader, requiresMarkers bool) (inde
 			section = &fileSection{file: file, offset: offset, firstLine: lineNumber, startKey: key, markers: markers, requiresMarkers: requiresMarkers}
 			index.sections = append(index.sections, section)
 		}
+		found, fields := decodeMarkers(record)
 		index.isSorted = index.isSorted && bytes.Compare(previousKey, key) < 0 &&
-			markers.checkRecord(decodeMarkers(record), Write{Key: key, Line: lineNumber}, parseTrailingTimestamp(record)) == nil
+			markers.checkRecord(found, Write{Key: key, Line: lineNumber}, fields, parseTrailingTimestamp(record)) == nil
 		section.length, section.cost = section.length+int64(len(line)), section.cost+loading.ComputeCost(1, len(line))
 		previousKey, offset = key, offset+int64(len(line))
 	}

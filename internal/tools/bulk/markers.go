@@ -17,32 +17,34 @@ import (
 
 const (
 	// FormatVersion is the version of the exports that this build writes.
-	// Version 1 has no markers, version 2 no record count, and version 3 no checksum.
-	FormatVersion        = 4
-	firstChecksumVersion = 4
-	checksumBits         = 32
-	endMarker            = "\t\t"
-	timestampPrefix      = `,"timestamp":"`
-	editedExportHint     = "If the file was edited on purpose, import the output of 'jq -c . FILE' with --allow-unmarked, which is not checked"
+	// Version 1 has no markers, version 2 no record count, and version 3 no checksum. That of version 4 omits the values and expiries.
+	FormatVersion             = 5
+	firstChecksumVersion      = 4
+	firstValueChecksumVersion = 5
+	checksumBits              = 32
+	endMarker                 = "\t\t"
+	timestampPrefix           = `,"timestamp":"`
+	editedExportHint          = "If the file was edited on purpose, import the output of 'jq -c . FILE' with --allow-unmarked, which is not checked"
 )
 
 var (
 	// startMarker has as many spaces as the format version.
 	startMarker = "\t" + strings.Repeat(" ", FormatVersion)
-	// markerPattern captures the start marker's spaces, the digits and the end marker.
-	markerPattern = regexp.MustCompile(`^(?:\t( {2,}))?(?:( [ \t]{1,94})?(\t\t))?$`)
+	// markerPattern captures the start marker's spaces, the digits and the end marker. In a sole record, a tab separates the first two.
+	markerPattern = regexp.MustCompile(`^(?:\t( {2,}))?(?:(?:\t?( [ \t]{1,94}))?(\t\t))?$`)
 	// The digits are the record count and then the checksum, in binary. The leading 1 is a space, so they differ from a start marker.
 	countEncoder = strings.NewReplacer("1", " ", "0", "\t")
 	countDecoder = strings.NewReplacer(" ", "1", "\t", "0")
 )
 
-// recordChecksum covers the keys and timestamps of a sequence of records. It omits the values, which a user may correct.
+// recordChecksum covers a sequence of records.
 type recordChecksum uint32
 
-func (c *recordChecksum) addRecord(key []byte, timestamp uint64) {
+// addRecord takes the result of appendFields as content, or the key before firstValueChecksumVersion.
+func (c *recordChecksum) addRecord(content []byte, timestamp uint64) {
 	var fields [20]byte
 	binary.BigEndian.PutUint32(fields[:], uint32(*c))
-	binary.BigEndian.PutUint64(fields[4:], xxhash.Sum64(key))
+	binary.BigEndian.PutUint64(fields[4:], xxhash.Sum64(content))
 	binary.BigEndian.PutUint64(fields[12:], timestamp)
 	*c = recordChecksum(xxhash.Sum64(fields[:]))
 }
@@ -51,13 +53,17 @@ func (c *recordChecksum) addRecord(key []byte, timestamp uint64) {
 func encodeMarkers(recordNumber int64, checksum recordChecksum, isLast bool) string {
 	switch {
 	case recordNumber == 1 && isLast:
-		return startMarker + endMarker
+		return startMarker + "\t" + encodeDigits(recordNumber, checksum) + endMarker
 	case recordNumber == 1:
 		return startMarker
 	case isLast:
-		return countEncoder.Replace(fmt.Sprintf("%b%0*b", recordNumber, checksumBits, checksum)) + endMarker
+		return encodeDigits(recordNumber, checksum) + endMarker
 	}
 	return ""
+}
+
+func encodeDigits(recordCount int64, checksum recordChecksum) string {
+	return countEncoder.Replace(fmt.Sprintf("%b%0*b", recordCount, checksumBits, checksum))
 }
 
 // markers are those of one record.
@@ -69,19 +75,20 @@ type markers struct {
 	digits string
 }
 
-// decodeMarkers takes input that ends at a record's closing brace. Other whitespace than a marker gives the zero value.
-func decodeMarkers(text []byte) markers {
+// decodeMarkers takes input that ends at a record's closing brace, and also returns the part before the markers.
+// Other whitespace than a marker gives the zero value.
+func decodeMarkers(text []byte) (found markers, fields []byte) {
 	text, isCompact := bytes.CutSuffix(bytes.TrimRight(bytes.TrimSuffix(text, []byte(`"}`)), "0123456789"), []byte(timestampPrefix))
-	fields := bytes.TrimRight(text, " \t")
+	fields = bytes.TrimRight(text, " \t")
 	followsValue := bytes.HasSuffix(fields, []byte(`"`)) || bytes.HasSuffix(fields, []byte("true"))
 	if !isCompact || !followsValue || len(fields) == len(text) {
-		return markers{}
+		return markers{}, fields
 	}
 	match := markerPattern.FindStringSubmatch(string(text[len(fields):]))
 	if match == nil {
-		return markers{}
+		return markers{}, fields
 	}
-	return markers{formatVersion: len(match[1]), isLast: match[3] != "", digits: countDecoder.Replace(match[2])}
+	return markers{formatVersion: len(match[1]), isLast: match[3] != "", digits: countDecoder.Replace(match[2])}, fields
 }
 
 // markerChecker requires that the start and end markers of an input alternate, and that each pair spans its record count.
@@ -100,8 +107,8 @@ type markerChecker struct {
 var errUnmarkedRecord = errors.New("the record has a timestamp, but follows no start marker, so the input may be only a part of an export: " +
 	"its first line is missing, or a tool has rewritten it. If it has all the records that you expect, pass --allow-unmarked")
 
-// checkRecord is called for each record in turn.
-func (c *markerChecker) checkRecord(found markers, write Write, timestamp uint64) error {
+// checkRecord is called for each record in turn. fields is the record as appendFields encodes it.
+func (c *markerChecker) checkRecord(found markers, write Write, fields []byte, timestamp uint64) error {
 	if found.formatVersion > FormatVersion {
 		return fmt.Errorf("the export has format version %d; this binary supports versions up to %d", found.formatVersion, FormatVersion)
 	}
@@ -112,7 +119,10 @@ func (c *markerChecker) checkRecord(found markers, write Write, timestamp uint64
 		*c = markerChecker{startLine: write.Line, formatVersion: found.formatVersion, exportCount: c.exportCount + 1}
 	}
 	c.recordCount++
-	c.checksum.addRecord(write.Key, timestamp)
+	if c.formatVersion < firstValueChecksumVersion {
+		fields = write.Key
+	}
+	c.checksum.addRecord(fields, timestamp)
 	switch {
 	case !found.isLast:
 		return nil
@@ -140,7 +150,7 @@ func (c *markerChecker) checkDigits(digits string) error {
 		return fmt.Errorf("has %d records, but was written with %d", c.recordCount, recordCount)
 		// safeguard: export-record-count
 	case !strings.HasSuffix(digits, expectedChecksum):
-		return errors.New("has a replaced or reordered record")
+		return errors.New("has a changed, replaced or reordered record")
 	}
 	return nil
 }

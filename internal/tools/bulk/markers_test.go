@@ -3,7 +3,9 @@ package bulk
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"testing"
@@ -14,6 +16,10 @@ import (
 	"github.com/driftproof/driftproof/client"
 	"github.com/driftproof/driftproof/internal/tools/jsonlines"
 )
+
+func appendRecord(buffer []byte, item client.Item, markers string) []byte {
+	return appendLineEnd(appendFields(buffer, item), markers, item.Timestamp)
+}
 
 // drawExport returns the lines of an export of random pages, and checks that its markers are only whitespace.
 func drawExport(t *rapid.T) []string {
@@ -87,11 +93,52 @@ func TestReplacedRecordIsRefused(t *testing.T) {
 		{Key: []byte("a"), Timestamp: 1}, {Key: []byte("b"), Value: []byte("original"), Timestamp: 2}, {Key: []byte("d"), Timestamp: 3},
 	}))
 	export += string(encoder.encodeLast(true))
-	for field, replacement := range map[string]string{`"b"`: `"c"`, `"2"`: `"4"`} {
+	for field, replacement := range map[string]string{`"b"`: `"c"`, `"2"`: `"4"`, "original": "corrected"} {
 		_, err := decodeAll(strings.NewReader(strings.Replace(export, field, replacement, 1)))
 		require.ErrorContains(t, err, "replaced or reordered record")
 	}
-	_, err := decodeAll(strings.NewReader(strings.Replace(export, "original", "corrected", 1)))
+}
+
+func TestNoFlippedBitChangesAnExport(t *testing.T) {
+	items := []client.Item{
+		{Key: []byte("a"), Value: []byte("amount=1050"), Timestamp: 1}, {Key: []byte("b"), IsDeleted: true, Timestamp: 2},
+		{Key: []byte("c"), Value: []byte{0xff, 1}, ExpiresAt: 471684322740928525, Timestamp: 3},
+	}
+	decodeExport := func(export []byte) (writes []Write, err error) {
+		decoder := newRecordDecoder(bytes.NewReader(export))
+		for decoder.requiresMarkers = true; ; {
+			write, err := decoder.decodeWrite()
+			if err != nil {
+				return writes, err
+			}
+			writes = append(writes, write)
+		}
+	}
+	for _, items := range [][]client.Item{items[:1], items} {
+		var encoder exportEncoder
+		export := slices.Concat(slices.Clone(encoder.encodePage(items)), encoder.encodeLast(true))
+		expected, err := decodeExport(export)
+		require.ErrorIs(t, err, io.EOF)
+		for bit := range 8 * len(export) {
+			damaged := slices.Clone(export)
+			damaged[bit/8] ^= 1 << (bit % 8)
+			if actual, err := decodeExport(damaged); errors.Is(err, io.EOF) {
+				require.Equal(t, expected, actual, "%q was accepted", damaged)
+			}
+		}
+	}
+}
+
+func TestChecksumOfFormat4OmitsTheValues(t *testing.T) {
+	var checksum recordChecksum
+	checksum.addRecord([]byte("a"), 1)
+	checksum.addRecord([]byte("b"), 2)
+	export := `{"key":"a","value":"1"` + "\t    " + `,"timestamp":"1"}{"key":"b","value":"2"` + encodeMarkers(2, checksum, true) + `,"timestamp":"2"}`
+	_, err := decodeAll(strings.NewReader(export))
+	require.NoError(t, err)
+	_, err = decodeAll(strings.NewReader(strings.Replace(export, `"b"`, `"c"`, 1)))
+	require.ErrorContains(t, err, "replaced or reordered record")
+	_, err = decodeAll(strings.NewReader(`{"key":"a","value":"1"` + "\t    \t\t" + `,"timestamp":"1"}`))
 	require.NoError(t, err)
 }
 
