@@ -65,7 +65,7 @@ func (t *Transaction) finish(functionError error) (result TransactionResult, isO
 	case errors.Is(err, ErrConflict):
 		return result, true, err
 	default:
-		return result, false, describeFailedValidation(failure, err)
+		return result, false, wrapError(t.ctx, describeFailedValidation(failure, err))
 	}
 }
 

@@ -29,7 +29,7 @@ type Transaction struct {
 	err      error
 }
 
-// Get is [Tenant.Get]. A value that the transaction has written has Version 0.
+// Get is [Tenant.Get]. A value that the transaction has written has Version 0, and its [TTL] counts from the read timestamp.
 func (t *Transaction) Get(key []byte) (Result, error) {
 	results, err := t.readKeysWithWrites([][]byte{key})
 	if err != nil {
@@ -119,8 +119,12 @@ func (t *Transaction) readKeysWithWrites(keys [][]byte) ([]Result, error) {
 		if err := t.evaluateAdd(key); err != nil {
 			return nil, err
 		}
-		if _, isWritten := t.writes[string(key)]; !isWritten {
+		if write, isWritten := t.writes[string(key)]; !isWritten {
 			unwrittenKeys = append(unwrittenKeys, key)
+		} else if write.item.Expiry.HasTTL && t.readTimestamp == 0 { // getExpiry needs a read timestamp.
+			if _, err := t.readStoredKeys([][]byte{key}); err != nil {
+				return nil, err
+			}
 		}
 	}
 	stored, err := t.readStoredKeys(unwrittenKeys)
@@ -130,12 +134,20 @@ func (t *Transaction) readKeysWithWrites(keys [][]byte) ([]Result, error) {
 	results := make([]Result, len(keys))
 	for index, key := range keys {
 		if write, isWritten := t.writes[string(key)]; isWritten {
-			results[index] = Result{Value: bytes.Clone(write.item.Value), Found: !write.item.IsDelete, Timestamp: t.readTimestamp}
+			results[index] = Result{Value: bytes.Clone(write.item.Value), Found: !write.item.IsDelete, Timestamp: t.readTimestamp, ExpiresAt: t.getExpiry(write)}
 		} else {
 			results[index], stored = stored[0], stored[1:]
 		}
 	}
 	return results, nil
+}
+
+// getExpiry returns the expiry of a buffered write, or 0. For a TTL it is an estimate, because the commit has no timestamp yet.
+func (t *Transaction) getExpiry(write AtomicItem) Timestamp {
+	if expiry := write.item.Expiry; expiry.HasTTL {
+		return t.readTimestamp.Add(expiry.TTL)
+	}
+	return write.item.Expiry.At.Value
 }
 
 // readStoredKeys ignores the buffered writes.

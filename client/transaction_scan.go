@@ -42,15 +42,17 @@ func (s *transactionScan) run() error {
 	if s.keys = KeyRange(keys); err != nil || isEmpty {
 		return err
 	}
-	if err := s.listWrites(); err != nil {
-		return err
-	}
 	for isLast := false; !isLast; {
 		page, err := s.tenant.ScanPage(s.ctx, s.query, s.getReadOption())
 		if err != nil {
 			return err
 		}
-		s.readTimestamp, s.query.PageToken, isLast = page.Timestamp, page.NextPageToken, page.NextPageToken == ""
+		if s.readTimestamp = page.Timestamp; s.query.PageToken == "" {
+			if err := s.listWrites(); err != nil {
+				return err
+			}
+		}
+		s.query.PageToken, isLast = page.NextPageToken, page.NextPageToken == ""
 		for _, item := range page.Items {
 			if !s.deliverThrough(item) {
 				return nil
@@ -75,7 +77,7 @@ func (s *transactionScan) listWrites() error {
 			return err
 		}
 		write := s.writes[key].item
-		item := Item{Key: []byte(key), IsDeleted: write.IsDelete}
+		item := Item{Key: []byte(key), IsDeleted: write.IsDelete, ExpiresAt: s.getExpiry(s.writes[key])}
 		if !s.query.IsKeysOnly {
 			item.Value = bytes.Clone(write.Value)
 		}

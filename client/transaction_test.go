@@ -237,6 +237,48 @@ func (c slowConnection) Write(data []byte) (int, error) {
 }
 
 // One round trip for each counter would take twice the default timeout.
+func TestTransactionReadsTheExpiryOfItsOwnWrite(t *testing.T) {
+	tenant := createTenantWithKeys(t)
+	written, err := tenant.Put(t.Context(), []byte("sum"), []byte("1"), client.TTL(time.Hour))
+	require.NoError(t, err)
+	stored, err := tenant.Get(t.Context(), []byte("sum"))
+	require.NoError(t, err)
+	expiry := stored.ExpiresAt
+	_, err = tenant.RunTransaction(t.Context(), func(transaction *client.Transaction) error {
+		transaction.Put([]byte("ttl"), nil, client.TTL(time.Minute))
+		first, err := transaction.Get([]byte("ttl"))
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, first.Timestamp, written)
+		transaction.Put([]byte("at"), nil, client.ExpiresAt(expiry))
+		transaction.Put([]byte("none"), nil)
+		transaction.Add([]byte("sum"), 1)
+		expected := map[string]client.Timestamp{"at": expiry, "none": 0, "sum": expiry, "ttl": first.Timestamp.Add(time.Minute)}
+		for item, err := range transaction.Scan(client.ScanQuery{}) {
+			require.NoError(t, err)
+			result, err := transaction.Get(item.Key)
+			require.NoError(t, err)
+			require.Equal(t, []client.Timestamp{expected[string(item.Key)], item.ExpiresAt}, []client.Timestamp{item.ExpiresAt, result.ExpiresAt}, "%s", item.Key)
+			delete(expected, string(item.Key))
+		}
+		require.Empty(t, expected)
+		return nil
+	})
+	require.NoError(t, err)
+}
+
+func TestCanceledTransactionReportsItsContext(t *testing.T) {
+	tenant := createTenantWithKeys(t, "key")
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	_, err := tenant.RunTransaction(ctx, func(transaction *client.Transaction) error {
+		_, err := transaction.Get([]byte("key"))
+		require.NoError(t, err)
+		cancel()
+		return errRefused
+	})
+	require.ErrorIs(t, err, context.Canceled)
+}
+
 func TestRepeatReturnsManyCountersOverSlowConnection(t *testing.T) {
 	store, err := client.Connect(t.Context(), getEndpoints(), client.WithDialer(func(ctx context.Context, address string) (net.Conn, error) {
 		connection, err := (&net.Dialer{}).DialContext(ctx, "tcp", address)
