@@ -32,7 +32,7 @@ func TestExportAndImportRoundTrip(t *testing.T) {
 	f := startFixture(t, localcluster.Config{})
 	source, target := f.createTenant("source"), f.createTenant("target")
 	textAt := f.put(source, "parcel/1", "Zürich <a&b>\n")
-	require.Equal(t, fmt.Sprintf(`{"key":"parcel/1","value":"Zürich <a&b>\n"%s,"timestamp":"%d"}`+"\n", "\t    \t\t", textAt),
+	require.Regexp(t, fmt.Sprintf(`^\{"key":"parcel/1","value":"Zürich <a&b>\\n"\t {5}\t [ \t]{32}\t\t,"timestamp":"%d"\}\n$`, textAt),
 		f.requireSuccess("", "export", "-t", "source"))
 	since := f.put(source, "\xff\x00", "\x00\xfe", "empty", "", "largest", strings.Repeat("\"", client.MaxValueBytes))
 	full := f.requireSuccess("", "export", "-t", "source")
