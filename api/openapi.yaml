@@ -22,6 +22,7 @@ paths:
     parameters:
       - $ref: "#/components/parameters/name"
       - $ref: "#/components/parameters/key"
+      - $ref: "#/components/parameters/raw_key"
       - $ref: "#/components/parameters/tenant_id"
       - $ref: "#/components/parameters/timeout"
       - $ref: "#/components/parameters/after"
@@ -124,6 +125,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/name"
         - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/raw_key"
         - $ref: "#/components/parameters/tenant_id"
         - $ref: "#/components/parameters/timeout"
         - $ref: "#/components/parameters/after"
@@ -372,6 +374,7 @@ paths:
       summary: Return the shard of a key
       parameters:
         - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/raw_key"
       responses:
         "200": {description: The shard, content: {application/json: {schema: {$ref: "#/components/schemas/Location"}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -603,6 +606,7 @@ components:
     allow_follower: {name: allow_follower, in: query, description: Needs at or page_token, schema: {type: boolean}}
     limit: {name: limit, in: query, description: The most items of one page, schema: {type: integer, minimum: 1}}
     page_token: {name: page_token, in: query, description: The previous next_page_token. Repeat the other parameters, schema: {type: string}}
+    raw_key: {name: raw_key, in: query, description: The key if the path has none, schema: {type: string}}
     prefix: {name: prefix, in: query, description: Any bytes in percent-encoding, schema: {type: string}}
     start: {name: start, in: query, description: The inclusive lower bound, schema: {type: string}}
     end: {name: end, in: query, description: The exclusive upper bound, schema: {type: string}}

@@ -76,6 +76,12 @@ func parseInput(request *http.Request, route *route, variables pathVariables) *i
 	if strings.Contains(route.pattern, tenantVariable) {
 		in.fail(wire.ValidateTenantName(variables.tenant))
 	}
+	if in.query.Has(rawKeyParameter) {
+		if variables.key != "" {
+			in.failf("both the path and query parameter %s have a key, expected one", rawKeyParameter)
+		}
+		in.variables.key = in.query.Get(rawKeyParameter)
+	}
 	in.validateHeaders(route)
 	return in
 }

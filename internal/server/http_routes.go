@@ -18,6 +18,9 @@ const (
 	// keyVariable ends a pattern and matches the rest of the path, slashes included.
 	keyVariable = "{key}"
 
+	// rawKeyParameter replaces an empty keyVariable, because a proxy may refuse a path with a zero byte or "..".
+	rawKeyParameter = "raw_key"
+
 	maxDocumentBytes = 64 << 10
 	// maxBatchBodyBytes admits kvclient.MaxBatchBytes in base64.
 	maxBatchBodyBytes = 48 << 20
@@ -52,18 +55,18 @@ type route struct {
 
 func listAPIRoutes(config *Config) []route {
 	const tenant = "/v1/tenants/" + tenantVariable
-	pinned := []string{"tenant_id"}
+	pinned, pinnedKey := []string{"tenant_id"}, []string{"tenant_id", rawKeyParameter}
 	read := []string{"tenant_id", "at", "consistency", "allow_follower"}
 	// A write-batch refuses the idempotency header itself, with the name of the field that replaces it.
 	attemptHeaders := []string{idempotencyHeader, firstAttemptHeader}
 	writeHeaders := append([]string{ifMatchHeader, ifNoneMatchHeader}, attemptHeaders...)
 	return []route{
-		{method: "GET", pattern: tenant + "/keys/{key}", access: auth.AccessRead, decode: decodeGet, parameters: read},
-		{method: "PUT", pattern: tenant + "/keys/{key}", access: auth.AccessWrite, decode: decodePut, parameters: []string{"tenant_id", "ttl", "expires_at"}, headers: writeHeaders, maxBodyBytes: keyspace.MaxValueBytes},
-		{method: "DELETE", pattern: tenant + "/keys/{key}", access: auth.AccessWrite, decode: decodeDelete, parameters: pinned, headers: writeHeaders},
+		{method: "GET", pattern: tenant + "/keys/{key}", access: auth.AccessRead, decode: decodeGet, parameters: append([]string{rawKeyParameter}, read...)},
+		{method: "PUT", pattern: tenant + "/keys/{key}", access: auth.AccessWrite, decode: decodePut, parameters: []string{"tenant_id", "ttl", "expires_at", rawKeyParameter}, headers: writeHeaders, maxBodyBytes: keyspace.MaxValueBytes},
+		{method: "DELETE", pattern: tenant + "/keys/{key}", access: auth.AccessWrite, decode: decodeDelete, parameters: pinnedKey, headers: writeHeaders},
 		{method: "GET", pattern: tenant + "/keys", access: auth.AccessRead, decode: decodeScan, parameters: append([]string{"prefix", "start", "end", "with_cursor", "cursor", "since", "unchecked_since", "reverse", "keys_only", "limit", "page_token"}, read...)},
 		{method: "GET", pattern: tenant + "/count", access: auth.AccessRead, decode: decodeCount, parameters: append([]string{"prefix", "start", "end", "page_token"}, read...)},
-		{method: "GET", pattern: tenant + "/history/{key}", access: auth.AccessRead, decode: decodeHistory, parameters: append([]string{"limit", "page_token"}, read...)},
+		{method: "GET", pattern: tenant + "/history/{key}", access: auth.AccessRead, decode: decodeHistory, parameters: append([]string{"limit", "page_token", rawKeyParameter}, read...)},
 		{method: "POST", pattern: tenant + "/multi-get", access: auth.AccessRead, decode: decodeMultiGet, parameters: read, maxBodyBytes: maxBatchBodyBytes},
 		{method: "POST", pattern: tenant + "/write-batch", access: auth.AccessWrite, decode: decodeWriteBatch, parameters: pinned, headers: attemptHeaders, maxBodyBytes: maxBatchBodyBytes},
 		{method: "POST", pattern: tenant + "/write-atomic", access: auth.AccessWrite, decode: decodeWriteAtomic, parameters: pinned, headers: attemptHeaders, maxBodyBytes: maxAtomicBodyBytes},
@@ -87,7 +90,7 @@ func listAPIRoutes(config *Config) []route {
 		{method: "GET", pattern: tenant + "/retention", access: auth.AccessReadAll, decode: decodeGetRetention, parameters: pinned},
 		{method: "PUT", pattern: tenant + "/retention", decode: decodeSetRetention, headers: attemptHeaders, parameters: pinned, maxBodyBytes: maxDocumentBytes},
 		{method: "GET", pattern: tenant + "/watermark", access: auth.AccessRead, decode: decodeGetWatermark, parameters: pinned},
-		{method: "GET", pattern: tenant + "/locate/{key}", access: auth.AccessRead, decode: decodeLocate, parameters: pinned},
+		{method: "GET", pattern: tenant + "/locate/{key}", access: auth.AccessRead, decode: decodeLocate, parameters: pinnedKey},
 		{method: "PUT", pattern: "/v1/backup", decode: decodeStartBackup, headers: attemptHeaders, maxBodyBytes: maxDocumentBytes},
 		{method: "GET", pattern: "/v1/backup", decode: decodeGetBackup},
 		{method: "DELETE", pattern: "/v1/backup", decode: decodeStopBackup, headers: attemptHeaders},

@@ -7,7 +7,6 @@ import (
 	"io"
 	"net/http"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -41,8 +40,7 @@ func (f *fixture) checkLateCreation(t *testing.T) {
 
 func checkAttemptsBeyondTheRetention(t *testing.T, tested *language) {
 	t.Parallel()
-	f := startFixture(t, tested)
-	require.NoError(t, f.admin.SetRetention(newContext(t), 3*time.Second))
+	f := startFixture(t, tested, "--retention", "5s", "--gc-interval", "200ms")
 	p := f.startProxy(t)
 	tenant, reference := f.createTenant(t, f.connect(t, p.urls, nil))
 	waitForCleanup := func(passed client.Timestamp) {

@@ -71,12 +71,12 @@ type fixture struct {
 	admin     *client.Client
 }
 
-func startFixture(t testing.TB, tested *language) *fixture {
+func startFixture(t testing.TB, tested *language, flags ...string) *fixture {
 	clustertest.SkipIfShort(t)
 	harness.FindProgram(t, tested.program)
 	f := &fixture{language: tested, directory: t.TempDir()}
 	tested.installPackage(t, f.directory)
-	f.Cluster = clustertest.Start(t, localcluster.Config{IsSecure: true, ExtraFlags: []string{"--shutdown-delay", "0s"}})
+	f.Cluster = clustertest.Start(t, localcluster.Config{IsSecure: true, ExtraFlags: append(flags, "--shutdown-delay", "0s")})
 	var err error
 	f.admin, err = client.Connect(newContext(t), f.Endpoints(), client.WithCAFile(f.Security.CAFile), client.WithTokenFile(f.Security.AdminTokenFile))
 	require.NoError(t, err)
@@ -130,7 +130,7 @@ func runConformanceSuite(t *testing.T, tested *language) {
 		"TransactionFailures": f.checkTransactionFailures,
 		"Session":             f.checkSession, "Connections": f.checkConnections, "LostResponses": f.checkLostResponses, "UnknownOutcomes": f.checkUnknownOutcomes,
 		"PartialBatch": f.checkPartialBatch, "CountPages": f.checkCountPages, "Failover": f.checkFailover, "BrokenWatch": f.checkBrokenWatch,
-		"DelayedRangeDeletion": f.checkDelayedRangeDeletion, "LateCreation": f.checkLateCreation,
+		"DelayedRangeDeletion": f.checkDelayedRangeDeletion, "LateCreation": f.checkLateCreation, "KeysForProxies": f.checkKeysForProxies,
 	} {
 		t.Run(name, check)
 	}

@@ -51,6 +51,20 @@ func (f *fixture) checkSession(t *testing.T) {
 	store.tryCall("observe_timestamp", int64(-1)).requireError("TypeError")
 }
 
+// checkKeysForProxies uses the keys whose paths nginx refuses.
+func (f *fixture) checkKeysForProxies(t *testing.T) {
+	p, _, tenant := f.startProxiedTenant(t)
+	for _, key := range []string{"a/\x00", "../../../../../a"} {
+		tenant.requireWrite("put", key, []byte("1"))
+		require.Equal(t, []byte("1"), tenant.getItem(key).Value)
+		versions, _ := tenant.readPages("scan_history", key)
+		require.Len(t, versions, 1)
+	}
+	for _, sent := range p.listExchanges() {
+		require.NotRegexp(t, `\x00|\.\./`, sent.request.URL.Path)
+	}
+}
+
 func (f *fixture) checkConnections(t *testing.T) {
 	p, _, tenant := f.startProxiedTenant(t)
 	tenant.requireWrite("put", "a", []byte("1"))

@@ -45,6 +45,8 @@ type fixture struct {
 	t *testing.T
 	// credentials have a token of the tenant.
 	credentials clientauth.Credentials
+	// replacedAddresses alternates between a node's address and the one that a proxy gets in its place.
+	replacedAddresses []string
 }
 
 func startFixture(t *testing.T, flags ...string) *fixture {
@@ -74,7 +76,7 @@ func (f *fixture) startHAProxy() proxy {
 // startNginx makes nginx pass on each 503, which it would otherwise hide.
 func (f *fixture) startNginx() proxy {
 	return f.startProxy("nginx", "nginx.conf", func(path, content string) (string, []string) {
-		return fmt.Sprintf(nginxMainFile, strings.Replace(content, " http_503;", ";", 1)), []string{"-e", "stderr", "-p", filepath.Dir(path), "-c", path}
+		return fmt.Sprintf(nginxMainFile, strings.Replace(content, " http_503;", " off;", 1)), listNginxArguments(path)
 	})
 }
 
@@ -97,7 +99,7 @@ func (f *fixture) startProxy(program, fileName string, configure func(path, cont
 	original, err := os.ReadFile(filepath.Join("../../deploy", fileName))
 	require.NoError(t, err)
 	path := filepath.Join(t.TempDir(), fileName)
-	content, arguments := configure(path, strings.NewReplacer(replacements...).Replace(string(original)))
+	content, arguments := configure(path, strings.NewReplacer(f.replacedAddresses...).Replace(strings.NewReplacer(replacements...).Replace(string(original))))
 	require.NotContains(t, content, " 10.0.", "an address of the example remains")
 	require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
 

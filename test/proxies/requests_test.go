@@ -102,6 +102,13 @@ func TestHeadersAndPathsWorkThroughProxies(t *testing.T) {
 			tag = requireStatus(http.StatusOK, http.MethodGet, keyURL, "").header.Get("ETag")
 			requireStatus(http.StatusOK, http.MethodDelete, keyURL, "", "If-Match", `"`+strings.Trim(tag, `W/"`)+`-gzip"`)
 
+			requireStatus(http.StatusBadRequest, http.MethodPut, keyURL, "fourth", "If_Match", tag)
+			bound := url.QueryEscape(strings.Repeat("\xff", 4000))
+			requireStatus(http.StatusOK, http.MethodGet, through.httpURL+strings.TrimSuffix(keysPath, "/")+"?start="+bound+"&end="+bound+"a", "")
+			rawKeyURL := through.httpURL + keysPath + "?raw_key=" + url.QueryEscape("../../../../../\x00")
+			requireStatus(http.StatusOK, http.MethodPut, rawKeyURL, name)
+			require.Equal(t, name, requireStatus(http.StatusOK, http.MethodGet, "https://"+f.Nodes[0].HTTPAddress+keysPath+"../../../../../%00", "").body)
+
 			refusal := requireStatus(http.StatusForbidden, http.MethodGet, keyURL, "", "Origin", "http://localhost:1")
 			require.Contains(t, refusal.body, "a proxy has replaced Host")
 		})

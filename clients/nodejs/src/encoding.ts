@@ -181,6 +181,15 @@ export function formatQuery(fields: Fields): string {
     .join("&");
 }
 
+/** Returns the path and the query for key. nginx refuses a path with a zero byte, or with ".." above its root. */
+export function formatKeyTarget(prefix: string, key: unknown, query: Fields): [string, Fields] {
+  const encodedKey = encodeKey("key", key);
+  if (encodedKey.includes(0) || encodedKey.includes("..")) {
+    return [`${prefix}/`, { ...query, raw_key: encodedKey }];
+  }
+  return [prefix + formatPathSegment("key", encodedKey), query];
+}
+
 export function formatPathSegment(name: string, segment: unknown): string {
   return `/${escapeBytes(encodeKey(name, segment))}`;
 }

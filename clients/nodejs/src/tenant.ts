@@ -8,6 +8,7 @@ import {
   encodeOptions,
   encodeValue,
   type Fields,
+  formatKeyTarget,
   formatPathSegment,
   RANGE_NAMES,
 } from "./encoding.js";
@@ -41,7 +42,7 @@ export class Tenant extends Scope {
   /** Returns undefined if key is absent. */
   async get(key: Key, options: Options.ReadOptions = {}): Promise<Item | undefined> {
     const encodedKey = encodeKey("key", key);
-    const request = this.makeRequest("GET", `/keys${formatPathSegment("key", encodedKey)}`, encodeOptions(options, READ_NAMES));
+    const request = this.makeRequest("GET", ...formatKeyTarget("/keys", encodedKey, encodeOptions(options, READ_NAMES)));
     try {
       const { headers, body } = await this.session.sendRequest(request);
       // A compressing proxy changes the ETag "T" to W/"T" or "T-gzip".
@@ -75,7 +76,7 @@ export class Tenant extends Scope {
   /** Yields the versions of key, newest first. */
   scanHistory(key: Key, options: Options.HistoryOptions = {}): AsyncGenerator<Page, void> {
     const query = encodeOptions(options, [...READ_NAMES, "pageSize", "pageToken"]);
-    return this.#readPages(`/history${formatPathSegment("key", key)}`, query, encodeKey("key", key));
+    return this.#readPages(...formatKeyTarget("/history", key, query), encodeKey("key", key));
   }
 
   /** Counts the keys of a range and their bytes on the nodes, at one timestamp. */
@@ -184,7 +185,7 @@ export class Tenant extends Scope {
       ...(version !== undefined && { "If-Match": `"${version}"` }),
       ...(requiresAbsence === true && { "If-None-Match": "*" }),
     };
-    const request = { ...this.makeRequest(method, `/keys${formatPathSegment("key", key)}`, query), body: value, headers };
+    const request = { ...this.makeRequest(method, ...formatKeyTarget("/keys", key, query)), body: value, headers };
     return BigInt((await this.session.sendWrite(request, idempotencyKey?.toString())).timestamp);
   }
 

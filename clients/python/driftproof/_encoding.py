@@ -98,5 +98,13 @@ def format_query(fields: Fields) -> str:
     return urllib.parse.urlencode({name: str(value).lower() if isinstance(value, bool) else value for name, value in fields.items()})
 
 
+def format_key_target(prefix: str, key: Any, query: Fields) -> tuple[str, Fields]:
+    """Return the path and the query for key. nginx refuses a path with a zero byte, or with ".." above its root."""
+    key = encode_key("key", key)
+    if b"\0" in key or b".." in key:
+        return prefix + "/", query | {"raw_key": key}
+    return prefix + format_path_segment("key", key), query
+
+
 def format_path_segment(name: str, segment: Any) -> str:
     return "/" + urllib.parse.quote_from_bytes(encode_key(name, segment), safe="")

@@ -5,7 +5,7 @@ from typing import Any, Unpack
 
 from . import _options
 from ._batch import send_batch
-from ._encoding import Fields, encode_key, encode_keys, encode_list, encode_options, encode_value, format_path_segment
+from ._encoding import Fields, encode_key, encode_keys, encode_list, encode_options, encode_value, format_key_target, format_path_segment
 from ._errors import DriftproofError
 from ._options import BatchWrite, Key, WriteItem
 from ._results import (
@@ -39,7 +39,7 @@ class Tenant(Scope):
     def get(self, key: Key, **options: Unpack[_options.ReadOptions]) -> Item | None:
         """Return None if key is absent."""
         key = encode_key("key", key)
-        request = self._make_request("GET", "/keys" + format_path_segment("key", key), encode_options(options, _options.ReadOptions))
+        request = self._make_request("GET", *format_key_target("/keys", key, encode_options(options, _options.ReadOptions)))
         try:
             response = self._session.send_request(request)
         except DriftproofError as error:
@@ -65,7 +65,7 @@ class Tenant(Scope):
     def scan_history(self, key: Key, **options: Unpack[_options.HistoryOptions]) -> Iterator[Page]:
         """Yield the versions of key, newest first."""
         key = encode_key("key", key)
-        return self._read_pages("/history" + format_path_segment("key", key), encode_options(options, _options.HistoryOptions), key)
+        return self._read_pages(*format_key_target("/history", key, encode_options(options, _options.HistoryOptions)), key)
 
     def count_keys(self, **options: Unpack[_options.CountOptions]) -> Usage:
         """Count the keys of a range and their bytes on the nodes, at one timestamp."""
@@ -150,7 +150,7 @@ class Tenant(Scope):
             headers["If-Match"] = f'"{fields.pop("if_match")}"'
         if fields.pop("if_absent", False):
             headers["If-None-Match"] = "*"
-        request = self._make_request(method, "/keys" + format_path_segment("key", key), fields)
+        request = self._make_request(method, *format_key_target("/keys", key, fields))
         request.body, request.headers = value, headers
         return int(self._session.send_write(request, idempotency_key)["timestamp"])
 
