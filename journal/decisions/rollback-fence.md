@@ -3,7 +3,7 @@
 **Problem.** A rollback's task could write after its job had [ended](../bugs/canceled-rollback-keeps-writing.md), and the next rollback could not tell those writes from a client's.
 
 **Decision.** A shard stores one timestamp for each tenant, and refuses the writes of rollbacks that started below it. The request states that timestamp, so a delayed fence is harmless. The watermark replaces it.
-A rollback fences, then takes its start, then raises the shards. In any other order, an earlier rollback's write could land between the start and the fence.
+A rollback fences, then takes its start, then fences at that start, which raises the shards. In any other order, an earlier rollback's write could land between the start and the fence.
 
 | Option | Why it lost |
 | --- | --- |

@@ -123,3 +123,22 @@ func TestRollbackNeedsABackupOfThisClusterOrOfItsSource(t *testing.T) {
 var timestampPattern = regexp.MustCompile(`\s*,"timestamp":"\d+"`)
 
 func stripTimestamps(exported string) string { return timestampPattern.ReplaceAllString(exported, "") }
+
+func TestLaterRollbackEndsARunningOne(t *testing.T) {
+	t.Parallel()
+	f, directory := startFixture(t, localcluster.Config{NodeCount: 1}), t.TempDir()
+	tenant := f.createTenant("acme", "key", "1")
+	f.runBackup(directory)
+	f.put(tenant, "key", "2", "added", "2")
+	f.runBackup(directory)
+	f.put(tenant, "added", "3")
+	source, err := backup.OpenTenant(t.Context(), directory, 2, "acme", 0)
+	require.NoError(t, err)
+	job := bulk.Job{Cluster: f.connect(), Timeout: waitTimeout, Progress: bulk.StartProgress(progressHook{writingMarker, func() {
+		f.requireSuccess("", "restore", directory, "--tenant", "acme", "--in-place", "--number", "1")
+	}}, false)}
+	defer job.Progress.Stop()
+	_, err = source.RollBack(t.Context(), job)
+	require.ErrorContains(t, err, "by a later one")
+	require.Equal(t, map[string]string{"key": "1"}, f.readTenant(tenant))
+}

@@ -4,7 +4,8 @@ package restore
 //
 //  1. It fences the earlier rollbacks, whose late writes it would take for a client's.
 //  2. It takes its start above the fences, and holds the tenant there.
-//  3. It raises each shard to the start, so that every later write is above it, whatever the shard's clock.
+//  3. It fences at its start, which puts every later write above that, whatever the shard's clock.
+//     It gives up if it finds a fence above its first, because that rollback may have written in between.
 //
 // Only then does it report the start, and read the backup.
 
@@ -64,15 +65,15 @@ func (r *Run) findRollbackTarget(ctx context.Context) (uint64, error) {
 
 // beginRollback does nothing if this or an earlier process has completed it.
 func (r *Run) beginRollback(ctx context.Context) error {
-	progress, session := r.GetProgress(), r.config.Session
+	progress := r.GetProgress()
 	if progress.StartedAt != 0 {
 		return nil
 	}
 	id, err := r.findRollbackTarget(ctx)
-	tenant := keyspace.TenantID(id)
+	tenant, firstFence := keyspace.TenantID(id), hlc.Max
 	// The progress names the tenant once it is held, and a new fence would then end this rollback too.
 	if err == nil && progress.TenantId == 0 {
-		err = r.fenceEarlierRollbacks(ctx, tenant)
+		firstFence, err = r.fenceEarlierRollbacks(ctx, tenant)
 	}
 	if err != nil {
 		return err
@@ -81,34 +82,37 @@ func (r *Run) beginRollback(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	session.Observe(startedAt)
-	if err := r.observeTenant(ctx, tenant); err != nil {
+	switch previous, err := r.fenceRollbacks(ctx, tenant, startedAt); {
+	case err != nil:
 		return err
+	case previous > firstFence && previous != startedAt:
+		return wire.Errorf(wire.Code_CODE_CONDITION_FAILED, "another rollback of tenant %q has started at the same time", r.config.Options.Tenant)
 	}
 	r.updateProgress(func(progress *wire.RestoreProgress) { progress.TenantId, progress.StartedAt = id, uint64(startedAt) })
 	r.config.Printf("The rollback keeps the writes of clients above timestamp %d", startedAt)
 	return r.saveProgress(ctx)
 }
 
-func (r *Run) observeTenant(ctx context.Context, tenant keyspace.TenantID) error {
-	return r.call(ctx, func(ctx context.Context) error { return r.config.Session.ObserveTenant(ctx, tenant) })
-}
-
-// fenceEarlierRollbacks relies on step 3: a rollback that has written anything started below the timestamps of all shards.
-func (r *Run) fenceEarlierRollbacks(ctx context.Context, tenant keyspace.TenantID) error {
-	if err := r.observeTenant(ctx, tenant); err != nil {
-		return err
-	}
+// fenceEarlierRollbacks returns the fence. By step 3, a rollback that has written anything started below the timestamps of all shards.
+func (r *Run) fenceEarlierRollbacks(ctx context.Context, tenant keyspace.TenantID) (hlc.Timestamp, error) {
+	err := r.call(ctx, func(ctx context.Context) error { return r.config.Session.ObserveTenant(ctx, tenant) })
 	before := r.config.Session.Timestamp()
-	// A deposed controller fails here, so no successor has started this rollback below before.
-	if err := r.saveProgress(ctx); err != nil {
-		return err
+	if err == nil { // A deposed controller fails here, so no successor has started this rollback below before.
+		err = r.saveProgress(ctx)
 	}
-	return r.fenceRollbacks(ctx, tenant, before)
+	if err == nil {
+		_, err = r.fenceRollbacks(ctx, tenant, before)
+	}
+	return before, err
 }
 
-func (r *Run) fenceRollbacks(ctx context.Context, tenant keyspace.TenantID, before hlc.Timestamp) error {
-	return r.call(ctx, func(ctx context.Context) error { return r.config.Session.FenceRollbacks(ctx, tenant, before) })
+func (r *Run) fenceRollbacks(ctx context.Context, tenant keyspace.TenantID, before hlc.Timestamp) (previous hlc.Timestamp, err error) {
+	err = r.call(ctx, func(ctx context.Context) error {
+		found, err := r.config.Session.FenceRollbacks(ctx, tenant, before)
+		previous = max(previous, found)
+		return err
+	})
+	return previous, err
 }
 
 // mayHaveRollbackWrites reports whether any process can have sent a write of a rollback.
@@ -123,7 +127,7 @@ func (r *Run) AbandonRollback(ctx context.Context, cause error) error {
 		return cause
 	}
 	progress := r.GetProgress()
-	if err := r.fenceRollbacks(ctx, keyspace.TenantID(progress.TenantId), hlc.Timestamp(progress.StartedAt)+1); err != nil {
+	if _, err := r.fenceRollbacks(ctx, keyspace.TenantID(progress.TenantId), hlc.Timestamp(progress.StartedAt)+1); err != nil {
 		return fmt.Errorf("%w\nIts writes may still be applied until the tenant's next rollback begins, because a shard has not answered: %s", cause, formatError(err))
 	}
 	r.updateProgress(func(progress *wire.RestoreProgress) { progress.Totals.Timestamp = uint64(r.config.Session.Timestamp()) })

@@ -16,9 +16,9 @@ import (
 func (r *Replica) evaluateBulkWrite(call *Call, p *proposal, timestamp hlc.Timestamp) error {
 	l, request, tenant := r.leader, call.Request, call.tenant()
 	// safeguard: I1-fence
-	if request.SkipsChangedKeys && r.isRollbackFenced(request, p) {
+	if request.SkipsChangedKeys && request.FirstAttempt < r.findRollbackFence(request.TenantId, p) {
 		p.addResult(call, wire.Refusef(wire.Code_CODE_CONDITION_FAILED,
-			"a rollback of tenant ID %d has begun or ended since this write's first attempt, at timestamp %d", tenant, request.FirstAttempt))
+			"a rollback of tenant ID %d that started at timestamp %d has been ended, by its failure or by a later one", tenant, request.FirstAttempt))
 		return nil
 	}
 	response := &wire.Response{Timestamp: uint64(timestamp)}

@@ -12,17 +12,23 @@ import (
 
 // evaluateRollbackFence takes the fence's timestamp from the request, so a delayed attempt cannot reach a later rollback.
 func (r *Replica) evaluateRollbackFence(call *Call, p *proposal, timestamp hlc.Timestamp) {
-	p.command.RollbackFences = append(p.command.RollbackFences, &wire.RollbackFence{TenantId: call.Request.TenantId, Timestamp: call.Request.Since})
-	p.addResult(call, &wire.Response{Timestamp: uint64(timestamp), Route: r.makeRoute()})
+	request := call.Request
+	p.addResult(call, &wire.Response{Timestamp: uint64(timestamp), VersionTimestamp: r.findRollbackFence(request.TenantId, p), Route: r.makeRoute()})
+	p.command.RollbackFences = append(p.command.RollbackFences, &wire.RollbackFence{TenantId: request.TenantId, Timestamp: request.Since})
 }
 
-// isRollbackFenced checks request against the applied fences, the pending ones, and those of the open proposal p.
-func (r *Replica) isRollbackFenced(request *wire.Request, p *proposal) bool {
-	refuses := func(fence *wire.RollbackFence) bool {
-		return fence.TenantId == request.TenantId && request.FirstAttempt < fence.Timestamp
+// findRollbackFence returns the highest of the applied fences of tenantID, the pending ones and those of the open proposal p, or 0.
+func (r *Replica) findRollbackFence(tenantID uint64, p *proposal) (highest uint64) {
+	fences := slices.Concat(r.state.RollbackFences, p.command.RollbackFences)
+	for _, pending := range r.leader.proposals {
+		fences = append(fences, pending.command.RollbackFences...)
 	}
-	hasFence := func(pending *proposal) bool { return slices.ContainsFunc(pending.command.RollbackFences, refuses) }
-	return slices.ContainsFunc(r.state.RollbackFences, refuses) || hasFence(p) || slices.ContainsFunc(r.leader.proposals, hasFence)
+	for _, fence := range fences {
+		if fence.TenantId == tenantID {
+			highest = max(highest, fence.Timestamp)
+		}
+	}
+	return highest
 }
 
 // applyRollbackFences keeps each tenant's highest fence. It replaces the slice, which the halves of a split share.

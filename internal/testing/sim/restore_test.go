@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"strings"
 	"testing"
 	"time"
@@ -11,9 +12,11 @@ import (
 
 	"github.com/driftproof/driftproof/internal/backup/archive"
 	"github.com/driftproof/driftproof/internal/backup/objectstore/storetest"
+	"github.com/driftproof/driftproof/internal/backup/restore"
 	"github.com/driftproof/driftproof/internal/base/hlc"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/kvclient"
+	"github.com/driftproof/driftproof/internal/kvclient/loading"
 	"github.com/driftproof/driftproof/internal/kvclient/router"
 	"github.com/driftproof/driftproof/internal/testing/history"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -307,5 +310,23 @@ func TestVerificationCoversEveryGenerationAndDeletedTenants(t *testing.T) {
 			return call.Execute()
 		}
 		require.NoError(c, verify())
+	})
+}
+
+// The other rollback starts between this one's first fence and its start, so it could write above that start.
+func TestRollbackYieldsToOneThatStartsAtTheSameTime(t *testing.T) {
+	runScenario(t, Config{}, func(c *Cluster) {
+		client, expected, _ := startRollbackScenario(c)
+		ctx, runner := context.Background(), restore.Node{Runtime: &c.driver, Logger: slog.New(slog.DiscardHandler)}
+		err := restore.NewRun(restore.Config{
+			Target: loading.Target{Caller: runner, Session: client.session, Runtime: &c.driver}, Options: &wire.RestoreOptions{Tenant: "acme", InPlace: true},
+			Hold: func(context.Context, keyspace.TenantID) (hlc.Timestamp, error) {
+				_, err := client.session.FenceRollbacks(ctx, 1, client.session.Timestamp()+1)
+				return client.session.Timestamp(), err
+			},
+		}, nil).Restore(ctx, &restore.Source{Plan: archive.Plan{ClusterID: "source"}, Catalog: archive.Catalog{Tenants: []*wire.Tenant{{Id: 1, Name: "acme"}}}})
+		require.ErrorContains(c, err, "has started at the same time")
+		expected[0].Digest = history.ComputeDigest([]byte("client"))
+		client.requireRestoredContent(expected)
 	})
 }
