@@ -84,7 +84,7 @@ const (
 	// steps, after, request_id, first_attempt, is_first_attempt -> timestamp (at or above those of the writes), item_count, unmatched_count.
 	Operation_OPERATION_BULK_WRITE Operation = 28
 	// Makes the shard refuse the tenant's writes with skips_changed_keys whose first_attempt is below since, which is at most after (I1).
-	// Idempotent, from cluster version 5 on. since, after -> timestamp, route.
+	// Idempotent, from cluster version 5 on. since, after -> timestamp, version_timestamp (the highest earlier since, or 0), route.
 	Operation_OPERATION_FENCE_ROLLBACKS Operation = 29
 	// A transaction over any keys of the tenant, to the leader of its primary key, which is key. The steps have ascending keys.
 	// steps, ranges, read_timestamp, tenant_created_at, after, request_id, first_attempt, is_first_attempt
