@@ -212,7 +212,10 @@ type BackupRecord struct {
 	// The newest few of the last durable manifest, oldest first.
 	Windows []*BackupWindow `protobuf:"bytes,7,rep,name=windows,proto3" json:"windows,omitempty"`
 	// The highest until of a durable manifest. Only a start lowers it, to what the store has.
-	FlushedUntil  uint64 `protobuf:"fixed64,8,opt,name=flushed_until,json=flushedUntil,proto3" json:"flushed_until,omitempty"`
+	FlushedUntil uint64 `protobuf:"fixed64,8,opt,name=flushed_until,json=flushedUntil,proto3" json:"flushed_until,omitempty"`
+	// The until of each manifest that this cluster may continue: the last that it has recorded or been started with,
+	// and those of its later rounds. A copy of the cluster has other rounds (P5). Empty before cluster version 5.
+	OwnUntils     []uint64 `protobuf:"fixed64,9,rep,packed,name=own_untils,json=ownUntils,proto3" json:"own_untils,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -301,6 +304,13 @@ func (x *BackupRecord) GetFlushedUntil() uint64 {
 		return x.FlushedUntil
 	}
 	return 0
+}
+
+func (x *BackupRecord) GetOwnUntils() []uint64 {
+	if x != nil {
+		return x.OwnUntils
+	}
+	return nil
 }
 
 type ChangeBackupRequest struct {
@@ -663,7 +673,7 @@ const file_internal_wire_continuous_backup_proto_rawDesc = "" +
 	"max_lag_ns\x18\x04 \x01(\x03R\bmaxLagNs\"8\n" +
 	"\fBackupWindow\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x06R\x04from\x12\x14\n" +
-	"\x05until\x18\x02 \x01(\x06R\x05until\"\xcb\x02\n" +
+	"\x05until\x18\x02 \x01(\x06R\x05until\"\xea\x02\n" +
 	"\fBackupRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
@@ -674,7 +684,9 @@ const file_internal_wire_continuous_backup_proto_rawDesc = "" +
 	"\x04hold\x18\x05 \x01(\x06R\x04hold\x12&\n" +
 	"\x0fhold_running_ns\x18\x06 \x01(\x03R\rholdRunningNs\x12>\n" +
 	"\awindows\x18\a \x03(\v2$.driftproof.internal.v1.BackupWindowR\awindows\x12#\n" +
-	"\rflushed_until\x18\b \x01(\x06R\fflushedUntil\"\x89\x01\n" +
+	"\rflushed_until\x18\b \x01(\x06R\fflushedUntil\x12\x1d\n" +
+	"\n" +
+	"own_untils\x18\t \x03(\x06R\townUntils\"\x89\x01\n" +
 	"\x13ChangeBackupRequest\x12B\n" +
 	"\bsettings\x18\x01 \x01(\v2&.driftproof.internal.v1.BackupSettingsR\bsettings\x12.\n" +
 	"\x13delete_old_versions\x18\x02 \x01(\bR\x11deleteOldVersions\"\x12\n" +

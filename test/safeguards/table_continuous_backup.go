@@ -54,6 +54,10 @@ var continuousBackupSafeguards = []safeguard{
 		edits: []edit{replace("t.catalog.isBackupHoldSuspended.Load()", "false")},
 	},
 	{
+		name: "P5-own-history", guard: inSimulation("TestRolledBackClusterStartsANewWindow"), expected: `two histories write to one backup`,
+		edits: []edit{replace("len(record.OwnUntils) > 0", "false")},
+	},
+	{
 		name: "P4-keep", guard: inSimulation("TestPruningKeepsWhatTheWindowNeedsAndNothingElse"), expected: `the window is shorter than keep`,
 		edits: []edit{replace("round.Until.Sub(hlc.Timestamp(oldest.RestorableUntil)) > keep && round.RunningNs-oldest.RunningNs > int64(keep)", "oldest != nil")},
 	},

@@ -144,6 +144,12 @@ func (s *session) uploadChanges(ctx context.Context, positions []*wire.SpanPosit
 	if uint64(round.Until) <= s.latest.Until {
 		return nil, fmt.Errorf("the backup reaches timestamp %s, which the cluster has not reached", archive.FormatTimestamp(hlc.Timestamp(s.latest.Until)))
 	}
+	// The moments within a restore have partial data, and its refusal of them makes a gap.
+	if round.FollowsRestore && !round.isAfterGap {
+		if err := s.Catalog.CheckAfterRestore(ctx, hlc.Timestamp(s.latest.Until)); err != nil {
+			return nil, err
+		}
+	}
 	if round.isAfterGap {
 		positions = listAllSpans(&wire.Evidence{Timestamp: uint64(round.Until)})
 	}
@@ -161,7 +167,7 @@ func (s *session) writeManifest(ctx context.Context, next *wire.Manifest) error 
 		if err == nil {
 			written, err = target.WriteManifest(ctx, next)
 		}
-		// Whether an own attempt or another controller has taken the number, its manifest is right, and the next session continues it.
+		// The next session continues the manifest that has taken the number, if that is from one of this cluster's rounds.
 		if errors.Is(err, fs.ErrExist) || errors.Is(err, fs.ErrNotExist) {
 			return finalError{fmt.Errorf("manifest %d is not the newest: %w", s.latest.Number, err)}
 		}

@@ -6,6 +6,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 
 	"github.com/driftproof/driftproof/internal/base/clusterversion"
 	"github.com/driftproof/driftproof/internal/base/hlc"
@@ -14,6 +16,12 @@ import (
 
 // ErrBackupChanged means that the backup was stopped or started again after its record was read.
 var ErrBackupChanged = errors.New("the backup's settings have changed")
+
+var errBackupDuringRestore = wire.Errorf(wire.Code_CODE_CONDITION_FAILED,
+	"the cluster has an incomplete restore, so its data is partial; if the restore was interrupted, repeat its command")
+
+// maxOwnUntilCount bounds the root. A manifest that arrives after so many later rounds have failed stops the backup until its next start.
+const maxOwnUntilCount = 32
 
 // GetBackup returns the record as of the last commit, or nil. The caller must not modify it.
 func (c *Catalog) GetBackup() *wire.BackupRecord { return c.backup.Load() }
@@ -57,10 +65,14 @@ func (c *Catalog) ChangeBackup(ctx context.Context, origin Origin, start BackupS
 			if err := CheckBackupStart(record, t.root.ClusterVersion.GetState().Active, settings.Url); err != nil {
 				return err
 			}
+			if t.root.IsRestoring() {
+				return errBackupDuringRestore
+			}
 			if record.GetSettings().GetUrl() != settings.Url {
 				record = &wire.BackupRecord{Version: record.GetVersion()}
 			}
 			record.FlushedUntil = min(record.FlushedUntil, storedUntil)
+			t.addOwnUntil(record, storedUntil)
 			if !record.IsRunning {
 				record.StartedAt, record.HoldRunningNs = uint64(t.readAt), t.root.RunningNs
 				record.Hold = min(record.StartedAt, cmp.Or(record.FlushedUntil, record.StartedAt))
@@ -81,16 +93,24 @@ type BackupRound struct {
 	Until        hlc.Timestamp
 	RunningNs    int64
 	LastTenantID uint64
+	// FollowsRestore is set if the cluster has been restored, so that CheckAfterRestore may refuse an earlier timestamp.
+	FollowsRestore bool
 }
 
-// BeginBackupRound returns a fresh timestamp of the catalog. With movesHold, the backup needs no version before that.
+// BeginBackupRound returns a fresh timestamp of the catalog, which must be the until of the round's manifest (P5).
+// With movesHold, the backup needs no version before that.
 func (c *Catalog) BeginBackupRound(ctx context.Context, version uint64, movesHold bool) (BackupRound, error) {
 	var round BackupRound
-	err := c.updateBackup(ctx, version, func(t *transaction, record *wire.BackupRecord) {
-		round = BackupRound{Until: t.readAt, RunningNs: t.root.RunningNs, LastTenantID: t.root.LastTenantId}
+	err := c.updateBackup(ctx, version, func(t *transaction, record *wire.BackupRecord) error {
+		if t.root.IsRestoring() {
+			return errBackupDuringRestore
+		}
+		round = BackupRound{Until: t.readAt, RunningNs: t.root.RunningNs, LastTenantID: t.root.LastTenantId, FollowsRestore: t.root.Restore != nil}
+		t.addOwnUntil(record, uint64(round.Until))
 		if movesHold {
 			record.Hold, record.HoldRunningNs = uint64(round.Until), round.RunningNs
 		}
+		return nil
 	})
 	if err != nil {
 		return BackupRound{}, err
@@ -98,23 +118,40 @@ func (c *Catalog) BeginBackupRound(ctx context.Context, version uint64, movesHol
 	return round, nil
 }
 
+func (t *transaction) addOwnUntil(record *wire.BackupRecord, until uint64) {
+	// A controller of an earlier version would not record its rounds.
+	if t.root.ClusterVersion.GetState().Active >= clusterversion.Guarded {
+		untils := append(slices.DeleteFunc(slices.Clone(record.OwnUntils), func(other uint64) bool { return other == until }), until)
+		record.OwnUntils = untils[max(len(untils)-maxOwnUntilCount, 0):]
+	}
+}
+
 // RecordBackupProgress follows a durable manifest that ends at until. runningNs is that of its round, or 0 if the hold is to stay.
+// It refuses a manifest that a copy of this cluster has written, or this cluster before a rollback of its disks.
 func (c *Catalog) RecordBackupProgress(ctx context.Context, version uint64, windows []*wire.BackupWindow, until hlc.Timestamp, runningNs int64) error {
-	return c.updateBackup(ctx, version, func(_ *transaction, record *wire.BackupRecord) {
+	return c.updateBackup(ctx, version, func(_ *transaction, record *wire.BackupRecord) error {
+		// safeguard: P5-own-history
+		if uint64(until) > record.FlushedUntil && len(record.OwnUntils) > 0 && !slices.Contains(record.OwnUntils, uint64(until)) {
+			return fmt.Errorf("the store has manifests up to timestamp %d from another history of this cluster: a clone, or this one before a rollback of its disks; "+
+				"start the backup with another prefix, or repeat 'driftproof backup start' once no clone uses this one", until)
+		}
+		record.OwnUntils = slices.DeleteFunc(slices.Clone(record.OwnUntils), func(other uint64) bool { return other < uint64(until) })
 		if record.Windows, record.FlushedUntil = windows, max(record.FlushedUntil, uint64(until)); runningNs != 0 {
 			record.Hold, record.HoldRunningNs = uint64(until), runningNs
 		}
+		return nil
 	})
 }
 
-func (c *Catalog) updateBackup(ctx context.Context, version uint64, update func(*transaction, *wire.BackupRecord)) error {
+// updateBackup requires that update changes nothing if it fails.
+func (c *Catalog) updateBackup(ctx context.Context, version uint64, update func(*transaction, *wire.BackupRecord) error) error {
 	_, err := c.submit(ctx, 0, func(t *transaction) error {
 		if t.root.Backup.GetVersion() != version {
 			return ErrBackupChanged
 		}
-		update(t, t.root.Backup)
-		t.isDirty = true
-		return nil
+		err := update(t, t.root.Backup)
+		t.isDirty = t.isDirty || err == nil
+		return err
 	})
 	return err
 }

@@ -105,9 +105,9 @@ func (t *transaction) limitToRestore(target hlc.Timestamp) hlc.Timestamp {
 	return target
 }
 
-// checkAfterRestore refuses a timestamp from before the end of a restore. The old cluster may have had tenants and
+// CheckAfterRestore refuses a timestamp from before the end of a restore. The old cluster may have had tenants and
 // keys at it, which this one would report as absent. Every read below a tenant's created_at passes through here (N3).
-func (c *Catalog) checkAfterRestore(ctx context.Context, at hlc.Timestamp) error {
+func (c *Catalog) CheckAfterRestore(ctx context.Context, at hlc.Timestamp) error {
 	if at == 0 {
 		return nil
 	}

@@ -45,6 +45,11 @@ func (c *Catalog) ChangeSettings(ctx context.Context, origin Origin, request *wi
 		if t.getItem(resultKey) != nil || (request.IsFromRestore && !t.root.IsRestoring()) {
 			return nil
 		}
+		// The restore's last steps would overwrite the change.
+		if _, isOfBalancing := request.Change.(*wire.ChangeSettingsRequest_BalancingPaused); t.root.IsRestoring() && !request.IsFromRestore && !isOfBalancing {
+			return wire.Errorf(wire.Code_CODE_CONDITION_FAILED,
+				"no retention or limit can be changed during a restore, which sets them and stops cleanup; if the restore was interrupted, repeat its command")
+		}
 		if err := t.admitChange(origin, changed); err != nil {
 			return err
 		}

@@ -74,7 +74,7 @@ func (c *Catalog) prepareSnapshot(ctx context.Context, origin Origin, request *w
 		if at == 0 && !request.AfterIsFresh {
 			after, err = c.config.Router.ReadFreshTimestamp(ctx, keyspace.FullSpan(), after)
 		}
-		return max(after, at), cmp.Or(err, c.checkAfterRestore(ctx, at))
+		return max(after, at), cmp.Or(err, c.CheckAfterRestore(ctx, at))
 	}
 	item, readAt, err := c.readItem(ctx, makeIDKey(tenantPrefix, request.TenantId), 0, after)
 	if item == nil && err == nil && at != 0 {

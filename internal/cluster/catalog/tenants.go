@@ -78,7 +78,7 @@ func (c *Catalog) ResolveTenant(ctx context.Context, name string, at, after hlc.
 		return tenant, at, err
 	}
 	if item == nil {
-		return nil, readAt, c.checkAfterRestore(ctx, at)
+		return nil, readAt, c.CheckAfterRestore(ctx, at)
 	}
 	tenant, err := decodeTenant(item)
 	if err != nil {
@@ -132,7 +132,7 @@ type TenantPage struct {
 func (c *Catalog) ListTenants(ctx context.Context, startName string, at, after hlc.Timestamp) (TenantPage, error) {
 	response, err := c.scanPage(ctx, namePrefix, namePrefix+startName, at, after)
 	if err == nil && startName == "" {
-		err = c.checkAfterRestore(ctx, at)
+		err = c.CheckAfterRestore(ctx, at)
 	}
 	if err != nil {
 		return TenantPage{}, err

@@ -293,7 +293,15 @@ func TestRolledBackClusterStartsANewWindow(t *testing.T) {
 			node.lostID = 0
 		}
 		c.Heal()
-		status := c.NewClient().WaitUntilRestorable(c.Now().Add(time.Second).Timestamp())
+		// The cluster cannot tell itself from a clone whose original is running.
+		client, number := c.NewClient(), s.readLatest().Number
+		client.MustPut(s.tenant, "key")
+		c.Sleep(15 * time.Second)
+		require.Equal(c, number, s.readLatest().Number, "two histories write to one backup")
+		require.Contains(c, client.GetBackupStatus().Error, "another history of this cluster")
+		require.EqualValues(c, "lagging", client.GetBackupStatus().State)
+		require.NoError(c, client.StartBackup(kvclient.BackupConfig{}))
+		status := client.WaitUntilRestorable(c.Now().Add(time.Second).Timestamp())
 		hasUndoneWrite := func(at hlc.Timestamp) bool {
 			state, err := c.ReadBackup(at)
 			require.NoError(c, err)

@@ -330,3 +330,23 @@ func TestRollbackYieldsToOneThatStartsAtTheSameTime(t *testing.T) {
 		client.requireRestoredContent(expected)
 	})
 }
+
+func TestIncompleteRestoreIsNeitherBackedUpNorReconfigured(t *testing.T) {
+	runScenario(t, Config{Retention: time.Minute}, func(c *Cluster) {
+		client, ctx := c.NewClient(), context.Background()
+		require.NoError(c, client.StartBackup(kvclient.BackupConfig{FlushInterval: testFlushInterval}))
+		client.WaitUntilRestorable(1)
+		require.NoError(c, client.session.CommitRestoreStep(ctx, &wire.RestoreRequest{RunId: []byte("run"), BackupTimestamp: 1}))
+		during := client.session.Timestamp()
+		c.Sleep(3 * time.Second)
+		require.Contains(c, client.GetBackupStatus().Error, "incomplete restore")
+		require.ErrorContains(c, client.StartBackup(kvclient.BackupConfig{}), "incomplete restore")
+		change := &wire.ChangeSettingsRequest{Change: &wire.ChangeSettingsRequest_RetentionNs{RetentionNs: int64(time.Hour)}}
+		require.ErrorContains(c, client.session.ChangeSettings(ctx, change), "during a restore")
+
+		require.NoError(c, client.session.CommitRestoreStep(ctx, &wire.RestoreRequest{RunId: []byte("run"), Step: 1, IsLast: true}))
+		client.WaitUntilRestorable(client.session.Timestamp())
+		_, err := c.ReadBackup(during)
+		require.ErrorIs(c, err, archive.ErrNotRestorable)
+	})
+}
