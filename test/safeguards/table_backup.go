@@ -42,7 +42,7 @@ var backupSafeguards = []safeguard{
 	},
 	{
 		name: "I1-concurrent-writes", guard: inTransfer("TestRollbackSparesTheWritesOfClientsButNotExpiries"), expected: `the rollback overwrote a client's write`,
-		edits: []edit{replace("request.SkipsChangedKeys", "false")},
+		edits: []edit{replace("request.SkipsChangedKeys || request.KeepsLaterWrites", "false")},
 	},
 	{
 		name: "I1-fence", guard: inSimulation("TestRollbackFenceOutlastsSplitsMergesAndRestarts"), expected: `the write of an ended rollback is accepted`,
