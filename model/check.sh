@@ -28,6 +28,7 @@ list_cases() {
 	echo pass split.pml
 	echo pass release.pml MAX_LOSSES=4
 	echo pass multi_get.pml
+	echo pass locked_read.pml
 	echo pass watch.pml
 	echo pass expiry.pml
 	echo pass retention.pml
@@ -89,6 +90,9 @@ list_cases() {
 	done
 	for mutant in NO_CHECK IGNORE_TOMBSTONES IGNORE_WATERMARK IGNORE_PENDING_WRITE CHECK_WITHOUT_AFTER ONE_SINCE_FOR_ALL; do
 		echo fail multi_get.pml MUTANT=$mutant
+	done
+	for mutant in TIMESTAMP_BEFORE_WAIT UNCHECKED_MULTI_GET; do
+		echo fail locked_read.pml MUTANT=$mutant
 	done
 	for mutant in NO_RAISED_HIGH_WATER ABOVE_CEILING IGNORE_PENDING_WRITE POLL_AFTER_TRANSFER POLL_DURING_SPLIT STAMP_NOT_ACQUIRED \
 		IGNORE_LAST_STAMP IGNORE_END_STAMP ID_FROM_TERM SPLIT_DROPS_LINEAGES; do

@@ -97,6 +97,8 @@ end:
 		putKey(start + TTL, realTime + TTL - TOLERANCE); start = 0 END
 	STEP(IS_VERIFIED(leader) && lastVersion < 2) putKey(LAST_TIME, LAST_TIME) END
 	STEP(IS_VERIFIED(leader) && lastVersion == 1) putKey(0, 255) END
+	/* An addition keeps the expiry. */
+	STEP(IS_VERIFIED(leader) && lastVersion == 1 && version != 0) putKey(expiresAt, requestedUntil) END
 	STEP(needsScan && !isDue) needsScan = false; scheduledVersion = (expiresAt != 0 -> version : 0); scheduledAt = expiresAt END
 	STEP(scheduledVersion != 0 && (IS_VERIFIED(leader) || IS_MUTANT(UNVERIFIED_LEADER)))
 		if
@@ -107,7 +109,7 @@ end:
 		fi END
 	/* The tombstone follows the decision after any delay. */
 	STEP(isDue)
-		WHEN(version == scheduledVersion || (version != 0 && IS_MUTANT(DELETE_WITHOUT_CONDITION)))
+		WHEN(version != 0 && ((expiresAt != 0 && expiresAt <= scheduledAt) || IS_MUTANT(DELETE_WITHOUT_CONDITION)))
 			assert(realTime + TOLERANCE >= requestedUntil);
 			version = 0; expiresAt = 0; requestedUntil = 0
 		DONE

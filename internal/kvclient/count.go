@@ -50,9 +50,11 @@ func (t *Tenant) CountPage(ctx context.Context, query CountQuery, options ReadOp
 		if keys.isEmpty() {
 			return t.probeKey(ctx, view, keys.start)
 		}
-		return t.readAtFreshTimestamp(ctx, view, keyspace.UserSpan(view.tenant, keys.start, keys.end), func(ctx context.Context, view readView) *wire.Response {
-			return t.session.db.countKeys(ctx, view, keys)
-		})
+		db, span := t.session.db, keyspace.UserSpan(view.tenant, keys.start, keys.end)
+		if response := db.scanOnlyShard(ctx, view, span, func() *wire.Response { return db.countKeys(ctx, view, keys) }); response != nil {
+			return response
+		}
+		return t.readAtFreshTimestamp(ctx, view, span, func(ctx context.Context, view readView) *wire.Response { return db.countKeys(ctx, view, keys) })
 	})
 	if err := totals.Err(); err != nil {
 		return Count{}, err
@@ -65,8 +67,9 @@ func (t *Tenant) CountPage(ctx context.Context, query CountQuery, options ReadOp
 }
 
 // countKeys ends the page at a refusal by a rate limit, under which a repeat of the whole page might never pass.
+// In a current view, the first shard chooses the timestamp, and the count ends unless that one holds all keys.
 func (db *DB) countKeys(ctx context.Context, view readView, keys keyRange) *wire.Response {
-	totals := &wire.Response{Timestamp: uint64(view.at)}
+	totals, span := &wire.Response{Timestamp: uint64(view.at)}, keyspace.UserSpan(view.tenant, keys.start, keys.end)
 	for index := range maxRequestsPerCount {
 		part := db.sendRequest(ctx, view.newUsageRequest(keys))
 		if part.Code == wire.Code_CODE_OVERLOADED && index > 0 {
@@ -75,7 +78,10 @@ func (db *DB) countKeys(ctx context.Context, view readView, keys keyRange) *wire
 			return part
 		}
 		addUsage(totals, part)
-		if totals.ResumeKey, keys.start = part.ResumeKey, part.ResumeKey; len(part.ResumeKey) == 0 {
+		if view.at == 0 {
+			view.at, totals.Timestamp, totals.Route = hlc.Timestamp(part.Timestamp), part.Timestamp, part.Route
+		}
+		if totals.ResumeKey, keys.start = part.ResumeKey, part.ResumeKey; len(part.ResumeKey) == 0 || (totals.Route != nil && !routeCovers(totals.Route, span)) {
 			break
 		}
 	}

@@ -88,37 +88,39 @@ func (m *multiGet) readCurrent(ctx context.Context, view readView) *wire.Respons
 	clear(m.unchangedThrough)
 	startedAt, needsCheck := m.db.runtime.Now(), true
 	if view.at == 0 {
-		round, err := m.visitShards(ctx, view, false, 0)
+		round, err := m.visitShards(ctx, view, nil)
 		if err != nil {
 			return wire.ErrorResponse(err)
 		}
-		// One shard stamps its writes in their real order, and passes its timestamp on to any later owner of its keys.
-		// safeguard: T13-check
-		view.at, needsCheck = round.timestamp, round.responseCount > 1
+		// One shard without locks stamps its writes in their real order (T14), and passes its timestamp on to any later owner of its keys.
+		// safeguard: T13-check, T14-multi-get-check
+		view.at, needsCheck = round.timestamp, round.responseCount > 1 || round.hasLocks
 	}
 	for hold, attemptCount := time.Duration(0), 1; ; attemptCount++ {
 		response := m.readKeys(ctx, view, m.listStaleIndexes())
 		if response.Code != wire.Code_CODE_OK || !needsCheck {
 			return describeAttempts(response, attemptCount)
 		}
-		round, err := m.visitShards(ctx, view, true, 0)
-		if err == nil && round.isChecked && !slices.Contains(m.unchangedThrough, 0) {
+		round, err := m.visitShards(ctx, view, &keyCheck{})
+		if err == nil && !slices.Contains(m.unchangedThrough, 0) {
 			return response
 		}
 		if err == nil {
 			// The hold outlasts an attempt like the last one with a margin, and grows in case it has not.
 			now := m.db.runtime.Now()
 			hold, startedAt = min(max(minWriteHold, 4*now.Sub(startedAt), 2*hold), wire.MaxWriteHold), now
-			if m.readerID = m.db.runtime.Uint64(); !round.isChecked {
-				hold = 0
+			m.readerID = m.db.runtime.Uint64()
+			if round.hasLocks { // A transaction in progress would commit above the timestamp of the round that waits for it.
+				_, err = m.visitShards(ctx, view, &keyCheck{hold: hold, drainsLocks: true})
 			}
-			round, err = m.visitShards(ctx, view, true, hold)
+		}
+		if err == nil {
+			round, err = m.visitShards(ctx, view, &keyCheck{hold: hold})
 		}
 		if err != nil {
 			return describeAttempts(wire.ErrorResponse(err), attemptCount)
 		}
-		// Until a leader of cluster version 3 is upgraded, its keys are read again, and the result is only exact.
-		view.at, view.isResolved, needsCheck = round.timestamp, false, round.isChecked
+		view.at, view.isResolved = round.timestamp, false
 	}
 }
 
@@ -140,14 +142,18 @@ type shardRound struct {
 	// timestamp is the highest of the shards'.
 	timestamp     hlc.Timestamp
 	responseCount int
-	// isChecked means that every leader has compared its keys.
-	isChecked bool
+	hasLocks      bool
 }
 
-// visitShards makes a current read above view's timestamps on each shard with keys. With checksKeys it also
-// updates unchangedThrough, and replaces the call's previous hold with one of the given duration, which may be 0.
-func (m *multiGet) visitShards(ctx context.Context, view readView, checksKeys bool, hold time.Duration) (shardRound, error) {
-	groups := m.groupByShard(ctx, view.tenant)
+// keyCheck replaces the call's previous hold with one of the given duration, which may be 0.
+type keyCheck struct {
+	hold        time.Duration
+	drainsLocks bool
+}
+
+// visitShards makes a current read above view's timestamps on each shard with keys. With a check it also updates unchangedThrough.
+func (m *multiGet) visitShards(ctx context.Context, view readView, check *keyCheck) (shardRound, error) {
+	groups, checksKeys := m.groupByShard(ctx, view.tenant), check != nil
 	responses, errs := make([][]*wire.Response, len(groups)), make([]error, len(groups))
 	// The checks count toward the rate limit, which the reads before them may have used up.
 	visitGroup := func(position int) *wire.Response {
@@ -156,7 +162,7 @@ func (m *multiGet) visitShards(ctx context.Context, view readView, checksKeys bo
 			AllowLease: view.allowLease, RequireQuorum: !view.allowLease,
 		}
 		if checksKeys {
-			request.ReaderId, request.HoldMs = m.readerID, uint32(hold.Milliseconds())
+			request.ReaderId, request.HoldMs, request.DrainsLocks = m.readerID, uint32(check.hold.Milliseconds()), check.drainsLocks
 			for _, index := range groups[position] {
 				request.CheckedKeys = append(request.CheckedKeys, &wire.CheckedKey{Key: m.keys[index], Since: uint64(m.unchangedThrough[index])})
 			}
@@ -173,14 +179,14 @@ func (m *multiGet) visitShards(ctx context.Context, view readView, checksKeys bo
 	m.db.repeatShedRequests(ctx, listIndexes(len(groups)), checksKeys, func(positions []int, refusals []*wire.Response) {
 		m.db.runParallel(ctx, len(positions), func(offset int) { refusals[offset] = visitGroup(positions[offset]) })
 	})
-	round, unchangedThrough := shardRound{isChecked: true}, make([]hlc.Timestamp, len(m.keys))
+	round, unchangedThrough := shardRound{}, make([]hlc.Timestamp, len(m.keys))
 	for position, group := range groups {
 		if errs[position] != nil {
 			return round, errs[position]
 		}
 		for _, response := range responses[position] {
 			timestamp := hlc.Timestamp(response.Timestamp)
-			round = shardRound{max(round.timestamp, timestamp), round.responseCount + 1, round.isChecked && response.HasCheckedKeys}
+			round = shardRound{max(round.timestamp, timestamp), round.responseCount + 1, round.hasLocks || response.HasWriteLocks}
 			for _, unchanged := range response.UnchangedIndexes {
 				if int(unchanged) < len(group) && m.unchangedThrough[group[unchanged]] != 0 {
 					unchangedThrough[group[unchanged]] = timestamp
@@ -188,9 +194,7 @@ func (m *multiGet) visitShards(ctx context.Context, view readView, checksKeys bo
 			}
 		}
 	}
-	if m.unchangedThrough = unchangedThrough; !round.isChecked {
-		clear(m.unchangedThrough)
-	}
+	m.unchangedThrough = unchangedThrough
 	return round, nil
 }
 

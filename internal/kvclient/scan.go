@@ -240,12 +240,8 @@ func (t *Tenant) scanRange(ctx context.Context, view readView, query *ScanQuery,
 		return scanShard(ctx, view, keys)
 	}
 	span := keyspace.UserSpan(view.tenant, keys.start, keys.end)
-	if view.at == 0 && len(db.router.SplitByShard(ctx, span)) == 1 {
-		// One shard's current read is fresh only if that shard still holds the whole span: it may have split.
-		response := scanNextShard(ctx, view, keys)
-		if !isFenced(response) && (len(response.ResumeKey) == 0 || routeCovers(response.Route, span)) {
-			return response
-		}
+	if response := db.scanOnlyShard(ctx, view, span, func() *wire.Response { return scanNextShard(ctx, view, keys) }); response != nil {
+		return response
 	}
 	return t.readAtFreshTimestamp(ctx, view, span, func(ctx context.Context, view readView) *wire.Response {
 		response := scanNextShard(ctx, view, keys)
@@ -260,6 +256,17 @@ func (t *Tenant) scanRange(ctx context.Context, view readView, query *ScanQuery,
 		}
 		return response
 	})
+}
+
+// scanOnlyShard lets the shard that holds all of span choose the timestamp of a current view (T14). It returns nil if there is no such shard.
+func (db *DB) scanOnlyShard(ctx context.Context, view readView, span keyspace.Span, scan func() *wire.Response) *wire.Response {
+	if view.at == 0 && len(db.router.SplitByShard(ctx, span)) == 1 {
+		// One shard's current read is fresh only if that shard still holds the whole span: it may have split.
+		if response := scan(); !isFenced(response) && (len(response.ResumeKey) == 0 || routeCovers(response.Route, span)) {
+			return response
+		}
+	}
+	return nil
 }
 
 func routeCovers(route *wire.Route, span keyspace.Span) bool {

@@ -111,6 +111,10 @@ func (s *Session) createSnapshot(ctx context.Context, tenant keyspace.TenantID, 
 	}
 	request := &wire.ControlRequest{RequestId: s.db.router.NewRequestID(), Operation: &wire.ControlRequest_CreateSnapshot{CreateSnapshot: creation}}
 	response, err := s.callController(ctx, request)
+	// safeguard: T9-snapshot-closes-timestamp
+	if err == nil && !at.IsSet {
+		err = s.db.closeSnapshot(ctx, decodeSnapshot(response.GetSnapshot()))
+	}
 	if wire.CodeOf(err) == wire.Code_CODE_OUTCOME_UNKNOWN {
 		s.db.startRelease(request, ttl)
 	}
@@ -118,6 +122,18 @@ func (s *Session) createSnapshot(ctx context.Context, tenant keyspace.TenantID, 
 		return Snapshot{}, at.CorrectError(err)
 	}
 	return decodeSnapshot(response.GetSnapshot()), nil
+}
+
+// closeSnapshot returns nil once no shard of snapshot can stamp a write at or below its timestamp, which a slow clock would (T9).
+func (db *DB) closeSnapshot(ctx context.Context, snapshot Snapshot) error {
+	span := keyspace.FullSpan()
+	if snapshot.TenantID != allTenants {
+		span = keyspace.TenantSpan(snapshot.TenantID)
+	}
+	if _, err := db.router.ReadTimestamp(ctx, span, snapshot.Timestamp, true); err != nil {
+		return wire.Errorf(wire.Code_CODE_OUTCOME_UNKNOWN, "snapshot %d will be released, because a shard has not accepted its timestamp: %v", snapshot.ID, err)
+	}
+	return nil
 }
 
 func (s *Session) deleteSnapshot(ctx context.Context, tenant keyspace.TenantID, id uint64) error {

@@ -67,6 +67,7 @@ func (m *Request) CloneVT() *Request {
 	r.ContinuesBatch = m.ContinuesBatch
 	r.ReaderId = m.ReaderId
 	r.HoldMs = m.HoldMs
+	r.DrainsLocks = m.DrainsLocks
 	r.OmitOtherNodes = m.OmitOtherNodes
 	r.Poll = m.Poll.CloneVT()
 	r.Evidence = m.Evidence.CloneVT()
@@ -188,6 +189,7 @@ func (m *Attempt) CloneVT() *Attempt {
 	r := new(Attempt)
 	r.CommitTimestamp = m.CommitTimestamp
 	r.IsOutOfOrder = m.IsOutOfOrder
+	r.HasLocks = m.HasLocks
 	if rhs := m.Id; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -396,6 +398,8 @@ func (m *Response) CloneVT() *Response {
 	r.PassedTime = m.PassedTime
 	r.ExpiresAt = m.ExpiresAt
 	r.IsRepeated = m.IsRepeated
+	r.HasWriteLocks = m.HasWriteLocks
+	r.IsLockTimeout = m.IsLockTimeout
 	r.Slow = m.Slow.CloneVT()
 	if rhs := m.Value; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -768,6 +772,18 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xa
 		i--
 		dAtA[i] = 0xd8
+	}
+	if m.DrainsLocks {
+		i--
+		if m.DrainsLocks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.HoldMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HoldMs))
@@ -1290,6 +1306,16 @@ func (m *Attempt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasLocks {
+		i--
+		if m.HasLocks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.IsOutOfOrder {
 		i--
 		if m.IsOutOfOrder {
@@ -1772,6 +1798,30 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2b
 		i--
 		dAtA[i] = 0xe2
+	}
+	if m.IsLockTimeout {
+		i--
+		if m.IsLockTimeout {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xb0
+	}
+	if m.HasWriteLocks {
+		i--
+		if m.HasWriteLocks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.IsRepeated {
 		i--
@@ -2495,6 +2545,9 @@ func (m *Request) SizeVT() (n int) {
 	if m.HoldMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HoldMs))
 	}
+	if m.DrainsLocks {
+		n += 3
+	}
 	if m.OmitOtherNodes {
 		n += 3
 	}
@@ -2629,6 +2682,9 @@ func (m *Attempt) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.FailedStep))
 	}
 	if m.IsOutOfOrder {
+		n += 2
+	}
+	if m.HasLocks {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2892,6 +2948,12 @@ func (m *Response) SizeVT() (n int) {
 		n += 10
 	}
 	if m.IsRepeated {
+		n += 3
+	}
+	if m.HasWriteLocks {
+		n += 3
+	}
+	if m.IsLockTimeout {
 		n += 3
 	}
 	if m.Slow != nil {
@@ -3866,6 +3928,26 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 133:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DrainsLocks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DrainsLocks = bool(v != 0)
 		case 171:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OmitOtherNodes", wireType)
@@ -4764,6 +4846,26 @@ func (m *Attempt) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsOutOfOrder = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLocks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasLocks = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6319,6 +6421,46 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRepeated = bool(v != 0)
+		case 501:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasWriteLocks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasWriteLocks = bool(v != 0)
+		case 502:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLockTimeout", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLockTimeout = bool(v != 0)
 		case 700:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Slow", wireType)
@@ -8013,6 +8155,26 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 133:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DrainsLocks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DrainsLocks = bool(v != 0)
 		case 171:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OmitOtherNodes", wireType)
@@ -8899,6 +9061,26 @@ func (m *Attempt) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsOutOfOrder = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLocks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasLocks = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10440,6 +10622,46 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsRepeated = bool(v != 0)
+		case 501:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasWriteLocks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasWriteLocks = bool(v != 0)
+		case 502:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLockTimeout", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLockTimeout = bool(v != 0)
 		case 700:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Slow", wireType)

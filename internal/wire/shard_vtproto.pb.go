@@ -91,6 +91,7 @@ func (m *ShardState) CloneVT() *ShardState {
 	r.SplitOffShardId = m.SplitOffShardId
 	r.SafePointVersion = m.SafePointVersion
 	r.HasExpiries = m.HasExpiries
+	r.IsWatermarkEarly = m.IsWatermarkEarly
 	if rhs := m.Splits; rhs != nil {
 		tmpContainer := make([]*EntryID, len(rhs))
 		for k, v := range rhs {
@@ -769,6 +770,18 @@ func (m *ShardState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xe2
 		}
+	}
+	if m.IsWatermarkEarly {
+		i--
+		if m.IsWatermarkEarly {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.HasExpiries {
 		i--
@@ -2118,6 +2131,9 @@ func (m *ShardState) SizeVT() (n int) {
 	if m.HasExpiries {
 		n += 3
 	}
+	if m.IsWatermarkEarly {
+		n += 3
+	}
 	if len(m.RollbackFences) > 0 {
 		for _, e := range m.RollbackFences {
 			l = e.SizeVT()
@@ -3254,6 +3270,26 @@ func (m *ShardState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasExpiries = bool(v != 0)
+		case 47:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsWatermarkEarly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsWatermarkEarly = bool(v != 0)
 		case 460:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RollbackFences", wireType)
@@ -6581,6 +6617,26 @@ func (m *ShardState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasExpiries = bool(v != 0)
+		case 47:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsWatermarkEarly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsWatermarkEarly = bool(v != 0)
 		case 460:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RollbackFences", wireType)

@@ -6,7 +6,7 @@ const earlyExpiry, missedExpiry = `has expired early`, `has not expired`
 var expirySafeguards = []safeguard{
 	{
 		name: "E1-version-condition", guard: inSimulation("TestOverwriteThatRacesWithAnExpirySurvives"), expected: `an expiry has deleted a later put`,
-		edits: []edit{replace("current != expiry.Version", "current == 0")},
+		edits: []edit{replace("expiresAt == 0 || expiresAt > call.expiries.latest", "expiresAt = expiry.ExpiresAt; false")},
 	},
 	{
 		name: "E1-fenced-tenant", guard: inSimulation("TestExpirySkipsADeletedTenant"), expected: `follows the fence of tenant`,

@@ -4,7 +4,7 @@ package main
 var readSafeguards = []safeguard{
 	{
 		name: "T13-check", guard: inSimulation("TestMultiGetShowsUnrelatedWritesInTheirRealOrder"), expected: `current-reads violated.*a current multi-get showed`,
-		edits: []edit{replace("round.responseCount > 1", "false")},
+		edits: []edit{replace("round.responseCount > 1 || ", "")},
 	},
 	{
 		name: "T13-watermark", guard: inSimulation("TestKeyCheckReportsATombstoneThatCleanupHasRemoved"), expected: `a swept tombstone counts as unchanged`,

@@ -6,8 +6,7 @@ var sweepProgressTest = test{"internal/storage/mvcc", "TestRestartFindsTheGarbag
 var ruleSafeguards = []safeguard{
 	{
 		name: "T3-read-raises-high-water", guard: inSimulation("TestWriteIsStampedAboveAnEarlierRead/same_leader"), expected: wrongRead,
-		edits: []edit{replace("if !l.stamper.acquire(call, given, timestamp) {",
-			"defer func(previous hlc.Timestamp) { l.HighWater = previous }(l.HighWater)\nif !l.stamper.acquire(call, given, timestamp) {")},
+		edits: []edit{replace("return timestamp,", "defer func(previous hlc.Timestamp) { l.HighWater = previous }(l.HighWater)\nreturn timestamp,")},
 	},
 	{
 		name: "T5-release-carries-high-water", guard: inSimulation("TestWriteIsStampedAboveAnEarlierRead/handoff"), expected: wrongRead,
@@ -252,7 +251,7 @@ var ruleSafeguards = []safeguard{
 	},
 	{
 		name: "G5-retry-record-expiry", guard: inSimulation("TestIdempotencyKeyExpiresAtTheWatermarkBeforeTheSweep"), expected: `the key outlasted the watermark`,
-		edits: []edit{replace(" || record.Timestamp <= hlc.Timestamp(e.state.Watermark)", "")},
+		edits: []edit{replace("record.Timestamp <= hlc.Timestamp(e.state.Watermark)", "false")},
 	},
 	{
 		name: "S6-no-background-retry", guard: test{"internal/storage/mvcc", "TestDiskErrorInBackgroundWorkIsFatalAndNamesTheFile/pebble-memtable-flush_sync-sst"},
@@ -286,5 +285,17 @@ var ruleSafeguards = []safeguard{
 	{
 		name: "G6-import-resets-progress", guard: sweepProgressTest, expected: `import: garbage outlasts the restart`,
 		edits: []edit{replace("tagProgress", "tagLegacyHeld")},
+	},
+	{
+		name: "T3-no-rewind-below-record", guard: inSimulation("TestCurrentReadDoesNotMoveBelowARetryRecord"), expected: `a current read missed an acknowledged transaction`,
+		edits: []edit{replace("!write.mutation.StoresVersion()", "false")},
+	},
+	{
+		name: "S8-retry-records", guard: inSimulation("TestIdempotencyKeyOutlastsARebuildForTheRetention"), expected: `a repeat applied again after a rebuild`,
+		edits: []edit{replace("s.config.VersionGate.IsActive(clusterversion.Guarded)", "false")},
+	},
+	{
+		name: "G1-reported-time", guard: inSimulation("TestWrongTimeDuringAPartitionShortensNoRetention"), expected: `a wrong clock started cleanup early`,
+		edits: []edit{replace("min(now,", "max(now, 0*")},
 	},
 }

@@ -104,7 +104,7 @@ var transactionSafeguards = []safeguard{
 	},
 	{
 		name: "X5-split-ends-attempts", guard: inSimulation("TestLocksAreResolvedAfterEachChangeOfTheShards/primary_split_false"), expected: `that a shard may have aborted`,
-		edits: []edit{replace("clear(l.attempts)", "_ = l")},
+		edits: []edit{replace("l.attempts = attemptTable{}", "_ = l")},
 	},
 	{
 		name: "X5-decision-record", guard: inSimulation("TestLocksAreResolvedAfterEachChangeOfTheShards/none_true"), expected: `shows? part of a transaction`,
@@ -153,5 +153,37 @@ var transactionSafeguards = []safeguard{
 	{
 		name: "X6-rebuild-keeps-records", guard: inSimulation("TestRebuiltShardResolvesItsLock"), expected: `shows? part of a transaction`,
 		edits: []edit{replace("SelectRecords(records,", "SelectRecords(records[:0],")},
+	},
+	{
+		name: "T14-scan-awaits-locks", guard: inSimulation("TestCurrentReadOfOneShardShowsNoTransactionWithoutAnEarlierPut/scan"), expected: `omitted an earlier put`,
+		edits: []edit{replace("isCurrentScan(request)", "false")},
+	},
+	{
+		name: "T14-multi-get-check", guard: inSimulation("TestCurrentReadOfOneShardShowsNoTransactionWithoutAnEarlierPut/multi-get"), expected: `omitted an earlier put`,
+		edits: []edit{replace(" || round.hasLocks", "")},
+	},
+	{
+		name: "T13-drain-locks", guard: inSimulation("TestCurrentReadsAndTransactionsAcrossShardsProgress"), expected: `transactions have starved a multi-get`,
+		edits: []edit{replace(" && !call.Request.Attempt.GetHasLocks()", "")},
+	},
+	{
+		name: "T9-snapshot-closes-timestamp", guard: inSimulation("TestSnapshotOmitsAPutThatBeginsAfterItsCreation"), expected: `a snapshot contains a later put`,
+		edits: []edit{replace("!at.IsSet", "false")},
+	},
+	{
+		name: "X1-concurrent-repeat", guard: inSimulation("TestRepeatIsNotRefusedWhileTheFirstCallCanCommit"), expected: `a repeat was refused`,
+		edits: []edit{replace("l.attempts.hasRequest(call)", "false")},
+	},
+	{
+		name: "X2-reads-before-conditions", guard: inSimulation("TestOutdatedReadIsAConflictBeforeAFailedCondition"), expected: `a condition from an outdated read`,
+		edits: []edit{replace("refusal.GetCode() == wire.Code_CODE_CONDITION_FAILED", "false")},
+	},
+	{
+		name: "X2-stalled-claim", guard: inSimulation("TestStuckLockBlocksNoOtherKeyOfAWaitingTransaction"), expected: `a stuck lock blocked another key`,
+		edits: []edit{replace(" || other.isStalled", "")},
+	},
+	{
+		name: "A3-growth-at-commit", guard: inSimulation("TestTransactionAcrossShardsCountsOnceInItsGroup"), expected: `a transaction counted twice`,
+		edits: []edit{replace("hlc.Timestamp(commit)", "timestamp")},
 	},
 }

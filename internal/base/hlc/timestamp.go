@@ -37,6 +37,9 @@ func (t Timestamp) Logical() uint32 { return uint32(t & (1<<LogicalBits - 1)) }
 // Time returns the physical part in UTC.
 func (t Timestamp) Time() time.Time { return time.UnixMilli(t.UnixMilli()).UTC() }
 
+// MinRatePercent is the lowest rate at which a node's verified time advances.
+const MinRatePercent = 90
+
 // Add moves the physical part by d, truncated to milliseconds and clamped to the representable range.
 func (t Timestamp) Add(d time.Duration) Timestamp {
 	return fromMilliseconds(t.UnixMilli()+d.Milliseconds()) | Timestamp(t.Logical())

@@ -59,6 +59,7 @@ type Store interface {
 	GetVacatedVersion() uint64
 	SampleKeys(keyspace.ShardID) []keyspace.Key
 	ClockStatus() (offset time.Duration, healthy bool)
+	ReadVerifiedTime() hlc.Timestamp
 }
 
 // Config holds an Agent's dependencies. The callbacks are optional, and run on the agent's task.
@@ -371,7 +372,7 @@ func (a *Agent) BuildReport() *wire.NodeReport {
 		DirectoryVersion: a.directoryVersion, SafePointVersion: a.safePointVersion, Metrics: a.sampler.getMetrics(&a.config, replicas, a.meter.tenants.getLoads()),
 	}
 	a.limiter.AddDemands(report, a.config.Runtime.Now())
-	report.VacatedVersion = a.config.Store.GetVacatedVersion()
+	report.VacatedVersion, report.VerifiedTime = a.config.Store.GetVacatedVersion(), uint64(a.config.Store.ReadVerifiedTime())
 	a.addServedShards(report, replicas)
 	a.addRecoveryState(report, replicas)
 	report.WaitingReplicas = listWaitingReplicas(replicas)

@@ -124,7 +124,7 @@ func (f *fixture) advanceFor(duration time.Duration) (safePoint *wire.SafePoint)
 	for range duration / tick {
 		time.Sleep(tick)
 		var err error
-		safePoint, err = f.catalog.AdvanceSafePoint(f.ctx)
+		safePoint, err = f.catalog.AdvanceSafePoint(f.ctx, hlc.Max)
 		require.NoError(f, err)
 	}
 	return safePoint

@@ -53,8 +53,8 @@ func (c *Catalog) ReadSafePoint(ctx context.Context, after hlc.Timestamp) (*wire
 
 // AdvanceSafePoint commits the running time. Once in each GCInterval of running time it also expires
 // snapshots and advances the safe point. It returns the committed safe point, or nil before the first.
-// The caller calls it at least once a second.
-func (c *Catalog) AdvanceSafePoint(ctx context.Context) (*wire.SafePoint, error) {
+// The caller calls it at least once a second. A majority of every shard's voters has reached reportedTime.
+func (c *Catalog) AdvanceSafePoint(ctx context.Context, reportedTime hlc.Timestamp) (*wire.SafePoint, error) {
 	var safePoint *wire.SafePoint
 	_, err := c.submit(ctx, 0, func(t *transaction) error {
 		t.isDirty = true
@@ -68,7 +68,7 @@ func (c *Catalog) AdvanceSafePoint(ctx context.Context) (*wire.SafePoint, error)
 			return nil
 		}
 		t.root.AdvancedAtNs = t.root.RunningNs
-		samples := t.addSample()
+		samples := t.addSample(reportedTime)
 		target := t.limitToBackup(t.limitToRestore(samples.findCutoff(time.Duration(t.getSettings().RetentionNs))))
 		next := computeSafePoint(safePoint, target, append(t.expireSnapshots(), t.listRestoreHolds()...))
 		t.addRetentionHolds(safePoint, next, samples)
@@ -109,9 +109,16 @@ func (t *transaction) getSlowestClock() hlc.Timestamp {
 type retentionSamples []*wire.RetentionSamples_Sample
 
 // addSample stores a sample, and drops those that no retention needs.
-func (t *transaction) addSample() retentionSamples {
+func (t *transaction) addSample(reportedTime hlc.Timestamp) retentionSamples {
 	stored, _ := getRecord[wire.RetentionSamples](t, samplesKey)
 	samples, now, settings := retentionSamples(stored.GetSamples()), uint64(t.getSlowestClock()), t.getSettings()
+	// A shard that is cut off has not followed a step forward, and may still stamp with the earlier time.
+	if len(samples) > 0 {
+		last := samples[len(samples)-1]
+		continued := hlc.Timestamp(last.Timestamp).Add(time.Duration(t.root.RunningNs-last.RunningNs) / 100 * hlc.MinRatePercent)
+		// safeguard: G1-reported-time
+		now = min(now, uint64(max(continued, reportedTime.Add(-t.catalog.config.MaxClockSkew))))
+	}
 	// After a step backward, shards may issue timestamps below the earlier samples.
 	for _, sample := range samples {
 		sample.Timestamp = min(sample.Timestamp, now)

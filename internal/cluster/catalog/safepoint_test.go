@@ -69,7 +69,7 @@ func TestSafePointAdvancesAcrossFrequentTakeovers(t *testing.T) {
 			deposed := f.catalog
 			f.takeOver()
 			safePoint = f.advanceFor(2 * tick)
-			_, err := deposed.AdvanceSafePoint(f.ctx)
+			_, err := deposed.AdvanceSafePoint(f.ctx, hlc.Max)
 			require.Error(f, err, "two controllers would count the same time")
 		}
 		require.InDelta(f, retention+tick, f.now().Sub(hlc.Timestamp(safePoint.Timestamp)), float64(2*tick))

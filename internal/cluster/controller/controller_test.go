@@ -103,6 +103,8 @@ func (n *testNode) MeasureSize(keyspace.Span, int) (uint64, bool, error) { retur
 
 func (n *testNode) FindSplitKey(keyspace.Span) (keyspace.Key, error) { return nil, nil }
 
+func (*testNode) ReadVerifiedTime() hlc.Timestamp { return hlc.Max }
+
 func (n *testNode) ClockStatus() (time.Duration, bool) {
 	return time.Duration(n.node.Id) * time.Millisecond, true
 }

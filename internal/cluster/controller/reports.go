@@ -98,7 +98,7 @@ func (c *cluster) recordReport(entry *nodeEntry, report *wire.NodeReport, now ti
 	entry.report = &wire.NodeReport{
 		Node: report.Node, Sequence: report.Sequence, ClockOffsetMs: report.ClockOffsetMs, ClockHealthy: report.ClockHealthy, DiskFull: report.DiskFull, CatchingUp: report.CatchingUp,
 		NeedsSeedsToGrow: report.NeedsSeedsToGrow, LacksThirdNode: report.LacksThirdNode, WaitingReplicas: report.WaitingReplicas,
-		Metrics: report.Metrics, ClusterVersion: report.ClusterVersion,
+		Metrics: report.Metrics, ClusterVersion: report.ClusterVersion, VerifiedTime: report.VerifiedTime,
 	}
 	entry.report.VacatedVersion, entry.report.DirectoryVersion = report.VacatedVersion, report.DirectoryVersion
 	entry.report.CaughtUpShardIds, entry.report.DelaysWrites = report.CaughtUpShardIds, report.DelaysWrites

@@ -135,7 +135,7 @@ func (s *termState) advanceSafePoint(ctx context.Context) error {
 	defer cancel()
 	startedAt := s.config.Clock.Read().Monotonic
 	s.catalog.SuspendBackupHold(s.makeBackupView().hasLowDisk())
-	safePoint, err := s.catalog.AdvanceSafePoint(ctx)
+	safePoint, err := s.catalog.AdvanceSafePoint(ctx, s.cluster.computeReportedTime())
 	if err == nil {
 		s.advanceStartedAt.Store(int64(startedAt))
 		s.cluster.setSafePoint(safePoint)

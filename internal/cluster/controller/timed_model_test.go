@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftproof/driftproof/internal/base/hlc"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/base/task"
 	"github.com/driftproof/driftproof/internal/cluster/agent"
@@ -325,6 +326,8 @@ func (n *modelNode) reportIfDue() {
 	interval := time.Duration(response.IntervalMs) * time.Millisecond
 	n.reportAt, n.newsAt = m.elapsed+interval-time.Duration(m.random.Int64N(int64(interval/8))), m.elapsed+agent.NewsInterval
 }
+
+func (*modelNode) ReadVerifiedTime() hlc.Timestamp { return hlc.Max }
 
 func (*modelNode) ClockStatus() (time.Duration, bool) { return 0, true }
 

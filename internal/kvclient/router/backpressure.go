@@ -58,7 +58,8 @@ func (b *backpressure) findSuppression(request *wire.Request) *suppression {
 // recordResponse takes the final response to a request that was sent at sentAt.
 func (b *backpressure) recordResponse(request *wire.Request, response *wire.Response, sentAt time.Time, getNow func() time.Time) {
 	s, isRefusal := b.findSuppression(request), response.Code == wire.Code_CODE_OVERLOADED
-	if isRefusal && request.MayWait() { // Waiting polls have limits of their own, and a watch backs off by itself.
+	// Waiting polls have limits of their own, and a watch backs off by itself.
+	if isRefusal && (request.MayWait() || response.IsLockTimeout) {
 		return
 	}
 	if s == nil {

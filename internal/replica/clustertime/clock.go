@@ -43,7 +43,7 @@ const (
 	maxDriftPercent = 5
 	// catchUpPercent is the rate of the cluster's time while it is ahead of the clocks. The fastest monotonic
 	// clock sets that time for all nodes, so the rate leaves twice the 5% that leases allow for rate errors.
-	catchUpPercent = 90
+	catchUpPercent = hlc.MinRatePercent
 )
 
 // Config holds a Clock's dependencies and settings.

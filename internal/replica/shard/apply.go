@@ -160,7 +160,7 @@ func (d *shardData) applyFence(fence *wire.Fence) {
 func (d *shardData) applyWatermark(watermark uint64, change *wire.HoldChange) {
 	if previous, previousHolds := d.state.Watermark, d.holds; watermark > previous || change != nil {
 		d.applyHoldChange(change)
-		d.state.Watermark = max(previous, watermark)
+		d.state.Watermark, d.state.IsWatermarkEarly = max(previous, watermark), d.state.IsWatermarkEarly && watermark <= previous
 		d.view.watermark.Store(d.state.Watermark)
 		d.purgeTenants(previous, previousHolds)
 	}

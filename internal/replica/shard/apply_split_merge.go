@@ -40,7 +40,7 @@ func (r *Replica) applySplitMerge(step *wire.SplitMerge) {
 	if l := r.leader; l != nil {
 		// Another shard may take the primary key, and then call its attempts aborted.
 		// safeguard: X5-split-ends-attempts
-		clear(l.attempts)
+		l.attempts = attemptTable{}
 		if step.Created != nil {
 			r.loadRecords()
 		}
@@ -69,6 +69,7 @@ func (d *shardData) applySplit(created *wire.Descriptor) {
 	right.State.HasExpiries = d.state.HasExpiries
 	// safeguard: I1-split-carries-fences
 	right.State.RollbackFences = d.state.RollbackFences
+	right.State.IsWatermarkEarly = d.state.IsWatermarkEarly
 	right.Lineages = d.makeSplitLineages()
 	batch.PutLineages(created.ID(), right.Lineages)
 	// safeguard: X6-split-divides-records
@@ -97,6 +98,8 @@ func (d *shardData) absorb(leftSpan keyspace.Span, right *wire.ShardState, right
 	d.state.HasExpiries = d.state.HasExpiries || right.HasExpiries
 	// safeguard: I1-merge-carries-fences
 	d.applyRollbackFences(right.RollbackFences)
+	// Unequal watermarks merge only once the safe point has passed both.
+	d.state.IsWatermarkEarly = d.state.IsWatermarkEarly && right.IsWatermarkEarly
 	// safeguard: S2-merge-carries-watermark
 	d.state.Watermark = max(d.state.Watermark, right.Watermark)
 	d.view.watermark.Store(d.state.Watermark)

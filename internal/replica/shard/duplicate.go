@@ -20,7 +20,7 @@ func (e *evaluator) answerDuplicate(call *Call) (*wire.Response, error) {
 	record, isFound, err := e.findEarlierAttempt(call, call.Request.Key)
 	// At or below the watermark, the sweep may or may not have removed the record and its version (G5).
 	// safeguard: G5-retry-record-expiry
-	if err != nil || !isFound || record.Timestamp <= hlc.Timestamp(e.state.Watermark) {
+	if err != nil || !isFound || (record.Timestamp <= hlc.Timestamp(e.state.Watermark) && !e.state.IsWatermarkEarly) {
 		return nil, err
 	}
 	switch call.Request.Operation {

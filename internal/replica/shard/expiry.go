@@ -1,6 +1,6 @@
 package shard
 
-// A key expires only by an ordinary tombstone, which its leader writes on condition of the version (E1). No read compares an
+// A key expires only by an ordinary tombstone, which its leader writes on condition that its newest version is due (E1). No read compares an
 // expiry with a time, so all results remain functions of the timestamp. The expiry is a part of the version's key, so there is no index
 // to split, merge or sweep. A leader keeps the nearest ones in memory, and finds the next by a scan that skips the blocks without any.
 
@@ -61,6 +61,8 @@ type expirer struct {
 	scan                    *expiryScan
 	batch                   *expiryBatch
 	nextScanAt, nextBatchAt time.Duration
+	// lockedBatches each have one key, and wait for its locks.
+	lockedBatches []*expiryBatch
 	// truncatedBytes is the size after the last truncation, if due expiries kept that above its target.
 	truncatedBytes int
 }
@@ -98,6 +100,8 @@ type expiryBatch struct {
 	latest      hlc.Timestamp
 	startAt     time.Duration
 	isSubmitted bool
+	// awaitsLock makes the batch claim its only key, so that later transactions queue behind it (X2).
+	awaitsLock bool
 }
 
 func (l *leadership) closeExpirer() {
@@ -114,7 +118,7 @@ func (r *Replica) isExpiryNear() bool {
 		return r.state.HasExpiries
 	}
 	clock := r.readClock()
-	return e.batch != nil || e.unscanned != nil || e.getNext() <= clock.Add(expiryTickLead) || e.horizon <= clock.Add(expiryScanLead)
+	return e.batch != nil || len(e.lockedBatches) > 0 || e.unscanned != nil || e.getNext() <= clock.Add(expiryTickLead) || e.horizon <= clock.Add(expiryScanLead)
 }
 
 // recordExpiry takes an applied mutation with an expiry. It schedules a put, and counts a delete.
@@ -167,6 +171,13 @@ func (e *expirer) collectResults() (hasSucceeded bool) {
 	if batch := e.batch; batch != nil && batch.isDone.Load() {
 		e.batch, hasSucceeded = nil, hasSucceeded && batch.hasSucceeded
 	}
+	e.lockedBatches = slices.DeleteFunc(e.lockedBatches, func(batch *expiryBatch) bool {
+		isDone := batch.isDone.Load()
+		if isDone && !batch.hasSucceeded {
+			e.add(batch.expiries[0])
+		}
+		return isDone
+	})
 	return hasSucceeded
 }
 
@@ -193,6 +204,14 @@ func (r *Replica) continueExpiryScan() {
 		e.startScan(r.view.Span, clock.Add(expiryHorizon))
 		e.nextScanAt = r.now() + minExpiryScanInterval
 	}
+	// The keys of a deleted tenant stay due until they are purged.
+	for e.scan == nil && e.unscanned != nil && r.fences[e.unscanned.Start.Tenant()] != nil {
+		next := keyspace.TenantSpan(e.unscanned.Start.Tenant()).End
+		if (keyspace.Span{Start: next, End: e.unscanned.End}).IsEmpty() {
+			next = nil
+		}
+		e.addPage(nil, next)
+	}
 	if e.unscanned == nil || e.scan != nil {
 		return
 	}
@@ -202,36 +221,51 @@ func (r *Replica) continueExpiryScan() {
 	r.host.StartRead(read)
 }
 
-// isKnownOverwritten reads only the cache. It keeps the keys whose TTL is often renewed from using up maxExpiryRate.
-func (r *Replica) isKnownOverwritten(expiry mvcc.Expiry) bool {
+// isKnownObsolete reads only memory. It keeps deleted tenants, and the keys whose TTL is often renewed, from using up maxExpiryRate.
+func (r *Replica) isKnownObsolete(expiry mvcc.Expiry) bool {
 	version, isCached := r.host.Cache().findVersion(r.leader.evaluator.cacheOwner, expiry.Key.Tenant(), expiry.Key.UserKey(), hlc.Max)
-	return isCached && version.Timestamp > expiry.Version
+	return r.fences[expiry.Key.Tenant()] != nil || (isCached && version.Timestamp > expiry.Version && (version.Deleted || version.ExpiresAt != expiry.ExpiresAt))
 }
 
 // continueExpiryBatch queues the deletes as a write, so they wait for the ceiling, a split or a merge like any other.
 func (r *Replica) continueExpiryBatch(due hlc.Timestamp) {
 	e := r.leader.expirer
 	if e.batch == nil && e.getNext() <= due && r.now() >= e.nextBatchAt {
-		if expiries := slices.DeleteFunc(e.takeDue(due, maxExpiryBatchBytes), r.isKnownOverwritten); len(expiries) > 0 {
-			e.batch = &expiryBatch{expiries: expiries, latest: expiries[len(expiries)-1].ExpiresAt, startAt: e.budget.reserveDeletes(len(expiries), r.now())}
+		if expiries := slices.DeleteFunc(e.takeDue(due, maxExpiryBatchBytes), r.isKnownObsolete); len(expiries) > 0 {
+			latest := expiries[len(expiries)-1].ExpiresAt
 			slices.SortStableFunc(expiries, func(a, b mvcc.Expiry) int { return bytes.Compare(a.Key, b.Key) })
+			expiries = slices.CompactFunc(expiries, func(a, b mvcc.Expiry) bool { return bytes.Equal(a.Key, b.Key) })
+			e.batch = &expiryBatch{expiries: expiries, latest: latest, startAt: e.budget.reserveDeletes(len(expiries), r.now())}
 		}
 		if e.getNext() > due {
 			e.nextBatchAt = r.now() + expiryInterval
 		}
 	}
 	if batch := e.batch; batch != nil && !batch.isSubmitted && r.now() >= batch.startAt {
-		first := batch.expiries[0].Key
-		batch.isSubmitted, r.leader.writes = true, append(r.leader.writes, &Call{
-			Request: &wire.Request{
-				Operation: wire.Operation_OPERATION_DELETE, ShardId: r.state.Shard.ShardId, TenantId: uint64(first.Tenant()), Key: first.UserKey(), After: uint64(batch.latest - 1),
-			},
-			Deadline: r.now() + wire.DefaultTimeout, Respond: batch.recordResponse, expiries: batch,
-		})
+		batch.isSubmitted, r.leader.writes = true, append(r.leader.writes, r.newExpiryCall(batch))
 	}
 }
 
-// evaluateExpiries deletes the keys that still have their due version. It skips those of another shard, which schedules them itself.
+func (r *Replica) newExpiryCall(batch *expiryBatch) *Call {
+	first := batch.expiries[0].Key
+	return &Call{
+		Request: &wire.Request{
+			Operation: wire.Operation_OPERATION_DELETE, ShardId: r.state.Shard.ShardId, TenantId: uint64(first.Tenant()), Key: first.UserKey(), After: uint64(batch.latest - 1),
+		},
+		Deadline: r.now() + wire.DefaultTimeout, Respond: batch.recordResponse, expiries: batch,
+	}
+}
+
+// deferLockedExpiry queues one expiry of batch for the locks on its key. Without an expirer, the next one's scan finds the key.
+func (r *Replica) deferLockedExpiry(batch *expiryBatch, expiry mvcc.Expiry) {
+	if l := r.leader; l.expirer != nil {
+		expiry.ExpiresAt = batch.latest // The key may stand for several versions.
+		locked := &expiryBatch{expiries: []mvcc.Expiry{expiry}, latest: batch.latest, awaitsLock: true}
+		l.expirer.lockedBatches, l.heldWrites = append(l.expirer.lockedBatches, locked), append(l.heldWrites, r.newExpiryCall(locked))
+	}
+}
+
+// evaluateExpiries deletes the keys whose newest version is due. It skips those of another shard, which schedules them itself.
 func (r *Replica) evaluateExpiries(call *Call, p *proposal, timestamp hlc.Timestamp, spaceCode wire.Code) error {
 	// safeguard: E1-disk-space
 	if r.delayWrite(call, spaceCode) {
@@ -246,15 +280,16 @@ func (r *Replica) evaluateExpiries(call *Call, p *proposal, timestamp hlc.Timest
 		}
 		// safeguard: X2-expiry-waits
 		if l.locks.isKeyLocked(tenant, key) {
-			r.scheduleExpiry(expiry)
+			r.deferLockedExpiry(call.expiries, expiry)
 			continue
 		}
-		current, err := l.evaluator.findCurrentVersion(tenant, key)
+		expiresAt, err := l.evaluator.findCurrentExpiry(tenant, key)
 		if err != nil {
 			return err
 		}
+		// An addition keeps the expiry, so the version need not be the scheduled one.
 		// safeguard: E1-version-condition
-		if current != expiry.Version {
+		if expiresAt == 0 || expiresAt > call.expiries.latest {
 			continue
 		}
 		if group := r.trackGroup(tenant, key, timestamp, false); group != nil {
@@ -265,7 +300,7 @@ func (r *Replica) evaluateExpiries(call *Call, p *proposal, timestamp hlc.Timest
 			l.groups.recordGrowth(groupGrowth{group, -int64(byteCount), timestamp})
 		}
 		write := newPendingWrite(wire.Operation_OPERATION_DELETE, tenant, key, nil, timestamp)
-		write.mutation.ExpiresAt = uint64(expiry.ExpiresAt)
+		write.mutation.ExpiresAt = uint64(expiresAt)
 		l.addStep(p, write)
 	}
 	if len(p.writes) == previousCount {
@@ -274,4 +309,16 @@ func (r *Replica) evaluateExpiries(call *Call, p *proposal, timestamp hlc.Timest
 		p.addResult(call, &wire.Response{})
 	}
 	return nil
+}
+
+// findCurrentExpiry returns the expiry of key's value, pending or applied, or 0 if it has no value or no expiry.
+func (e *evaluator) findCurrentExpiry(tenant keyspace.TenantID, key []byte) (expiresAt hlc.Timestamp, err error) {
+	version, _, isFound := e.findRecentVersion(tenant, key)
+	if !isFound {
+		version, _, isFound, err = e.host.Reader().GetBounded(tenant, key, hlc.Max, 1)
+	}
+	if !isFound || version.Deleted {
+		return 0, err
+	}
+	return version.ExpiresAt, err
 }

@@ -260,15 +260,11 @@ func (r *Replica) measureGroups() {
 	if g.running != nil && g.running.isDone.Load() {
 		l.finishMeasurement()
 	}
-	readyCount := slices.IndexFunc(g.queue, func(group *trackedGroup) bool { return min(group.sequence, l.lastSequence) > l.appliedSequence })
-	if readyCount < 0 {
-		readyCount = len(g.queue)
-	}
-	if g.running != nil || readyCount == 0 {
+	if g.running != nil || !slices.ContainsFunc(g.queue, l.isMeasurable) {
 		return
 	}
-	measurement := &groupMeasurement{groups: slices.Clone(g.queue[:readyCount])}
-	g.running, g.queue = measurement, slices.Delete(g.queue, 0, readyCount)
+	measurement := &groupMeasurement{groups: slices.DeleteFunc(slices.Clone(g.queue), func(group *trackedGroup) bool { return !l.isMeasurable(group) })}
+	g.running, g.queue = measurement, slices.DeleteFunc(g.queue, l.isMeasurable)
 	read := r.newRead(&Call{
 		Request: &wire.Request{Operation: wire.Operation_OPERATION_SCAN},
 		Respond: func(_ *Call, response *wire.Response) {
@@ -278,6 +274,11 @@ func (r *Replica) measureGroups() {
 	}, measurement.groups[0].measureAt) // That is the lowest timestamp, so the read fails if the watermark has passed any.
 	read.measurement = measurement
 	r.host.StartRead(read)
+}
+
+// isMeasurable reports whether the engine has all versions of group up to its measurement's timestamp (X4).
+func (l *leadership) isMeasurable(group *trackedGroup) bool {
+	return min(group.sequence, l.lastSequence) <= l.appliedSequence && l.locks.limitResolved(group.measureAt, keyspace.GroupSpan(group.start)) == group.measureAt
 }
 
 func (l *leadership) finishMeasurement() {

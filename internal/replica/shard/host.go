@@ -124,6 +124,8 @@ type Call struct {
 	// isGranted is set while the call is evaluated after its wait for locks.
 	isGranted  bool
 	isFinished bool
+	// hasMetLocks is set if the tenant had write locks when the call, a timestamp read, took its timestamp.
+	hasMetLocks bool
 	// rangeCheck is nil unless the call is a transaction whose ranges have been searched, or are.
 	rangeCheck *rangeCheck
 	// poll is nil unless the call is a poll that has waited, or that reads the engine.

@@ -20,7 +20,7 @@ func (p *pipeline) findCheckedProposal(call *Call) *proposal {
 func (read Read) checkKeys(reader *mvcc.Reader) (*wire.Response, error) {
 	// The watermark is read after the reader has pinned its state, so it covers every sweep in that state.
 	tenant, watermark := read.Call.tenant(), read.view.watermark.Load()
-	response := &wire.Response{HasCheckedKeys: true}
+	response := &wire.Response{HasCheckedKeys: true, HasWriteLocks: read.Call.hasMetLocks}
 	for index, checked := range read.Call.Request.CheckedKeys {
 		// A sweep may have removed a tombstone at or below the watermark, even above an exact snapshot.
 		// safeguard: T13-watermark

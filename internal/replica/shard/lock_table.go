@@ -15,7 +15,7 @@ import (
 // lockTable indexes a leader's transaction records, from their proposal until their resolution is applied.
 // A call that waits for a lock claims its keys too, so that later calls queue behind it.
 type lockTable struct {
-	// held is in log order, and claims in the order of arrival.
+	// held is in log order. claims has the scans, and then the others in the order of arrival.
 	held, claims []*lock
 	// byKey has the keys of both, and spanning those with a range or a fence.
 	byKey    map[heldKey][]keyLock
@@ -31,15 +31,19 @@ type lockTable struct {
 type lock struct {
 	*wire.TransactionRecord
 	// call is nil unless this is a claim. A fence claims its whole tenant.
-	call    *Call
-	isFence bool
+	call                       *Call
+	isFence, isPrepare, isScan bool
 	// A claim waits for the held locks, and for the claims with a lower position unless passesClaims is set. blocker is one of those.
 	position     uint64
 	passesClaims bool
 	blocker      *lock
+	// Only a prepare waits for scans (T14). Once it has, it ignores those above lastScanPosition, so that they cannot starve it.
+	lastScanPosition uint64
+	// isStalled is set on a record whose primary shard has not answered, and on the claims that wait for one. Those block no other claim.
+	isStalled bool
 	// isResolved is set once the resolution is proposed, or the claim has ended. Writes then pass the lock, but reads do not.
 	isResolved bool
-	// recoverAt is on the monotonic clock. Any task may clear isRecovering.
+	// recoverAt is on the monotonic clock. During a recovery, it is when the record stalls. Any task may clear isRecovering.
 	recoverAt    time.Duration
 	isRecovering atomic.Bool
 }
@@ -77,7 +81,11 @@ func (t *lockTable) addRecord(record *wire.TransactionRecord, recoverAt time.Dur
 }
 
 func (t *lockTable) addClaim(claim *lock) {
-	t.claims, t.lastPosition = append(t.claims, claim), claim.position
+	index := len(t.claims)
+	if claim.isScan {
+		index = 0
+	}
+	t.claims, t.lastPosition = slices.Insert(t.claims, index, claim), claim.position
 	t.addToIndex(claim)
 }
 
@@ -154,11 +162,36 @@ func (t *lockTable) findDecision(attemptID []byte) *lock {
 	return nil
 }
 
+// isBehind reports whether the claim l yields to other, if their keys conflict.
+func (l *lock) isBehind(other *lock) bool {
+	switch {
+	case other.TenantId != l.TenantId || !other.IsLock() || other.isResolved:
+		return false
+	case other.call == nil:
+		return true
+	// safeguard: X2-stalled-claim
+	case l.passesClaims || other.isStalled:
+		return false
+	case other.isScan:
+		return l.isPrepare && (l.lastScanPosition == 0 || other.position <= l.lastScanPosition)
+	}
+	return other.position < l.position
+}
+
+// updateBlocker reports whether claim must wait.
+func (t *lockTable) updateBlocker(claim *lock) bool {
+	if claim.blocker = t.findBlocker(claim); claim.blocker == nil {
+		return false
+	}
+	if claim.isStalled = claim.blocker.isStalled; claim.blocker.isScan && claim.lastScanPosition == 0 {
+		claim.lastScanPosition = t.lastPosition
+	}
+	return true
+}
+
 // findBlocker returns a lock or a claim that claim must wait for, or nil. It prefers late ones, so that a release wakes few claims.
 func (t *lockTable) findBlocker(claim *lock) *lock {
-	isActive := func(other *lock) bool {
-		return other.TenantId == claim.TenantId && other.IsLock() && !other.isResolved && (other.call == nil || (!claim.passesClaims && other.position < claim.position))
-	}
+	isActive := claim.isBehind
 	for key, isWrite := range claim.visitKeys() {
 		for _, other := range slices.Backward(t.byKey[key]) {
 			if (isWrite || other.isWrite) && isActive(other.lock) {
@@ -204,6 +237,11 @@ func (t *lockTable) blocksRead(read Read) bool {
 		})
 	}
 	return slices.ContainsFunc(t.held, func(held *lock) bool { return read.dependsOn(held.TransactionRecord) })
+}
+
+// hasWriteLocks reports whether a transaction may still commit in tenant below the high-water mark.
+func (t *lockTable) hasWriteLocks(tenant keyspace.TenantID) bool {
+	return slices.ContainsFunc(t.held, func(held *lock) bool { return held.Tenant() == tenant && len(held.Writes) > 0 })
 }
 
 // limitResolved lowers timestamp below the locks that may still become versions in span.

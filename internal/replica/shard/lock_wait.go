@@ -16,12 +16,11 @@ type transactionState struct {
 	locks lockTable
 	// lockedReads have their timestamps, and wait for a resolution to be applied.
 	lockedReads []Read
-	// attempts has the deadline of each attempt that this leadership may still commit (X5).
-	attempts map[string]time.Duration
+	attempts    attemptTable
 }
 
 func (s *transactionState) hasTransactions() bool {
-	return !s.locks.isEmpty() || len(s.lockedReads)+len(s.attempts) > 0
+	return !s.locks.isEmpty() || len(s.lockedReads)+len(s.attempts.byID) > 0
 }
 
 // loadRecords requires that no proposal with a record is unapplied. Their coordinators may be gone, so their recovery is due at once.
@@ -47,8 +46,11 @@ func (r *Replica) makeClaim(call *Call) *lock {
 		// safeguard: X6-fence-waits
 		claim.isFence = true
 	case request.Operation == wire.Operation_OPERATION_PREPARE:
+		claim.isPrepare = true
 		steps, claim.Ranges = r.selectPart(call)
-	case !request.IsWrite() || call.expiries != nil:
+	case isCurrentScan(request):
+		claim.isScan, claim.passesClaims, claim.Ranges = true, true, []*wire.KeyRange{{Start: request.Key, End: request.EndKey}}
+	case !request.IsWrite() || (call.expiries != nil && !call.expiries.awaitsLock):
 		return nil
 	case len(steps)+len(request.Ranges) == 0:
 		claim.Writes = []*wire.LockedWrite{{Key: request.Key}}
@@ -77,14 +79,14 @@ func (r *Replica) awaitLocks(call *Call) bool {
 	if claim == nil {
 		return false
 	}
-	if call.Request.Operation == wire.Operation_OPERATION_PREPARE {
+	if claim.isPrepare {
 		// A claim that waits for this attempt would otherwise block its second prepare in this shard.
 		for range locks.visitAttempt(call.Request.Attempt.Id) {
 			claim.passesClaims = true
 		}
 	}
 	claim.position = locks.lastPosition + 1
-	if claim.blocker = locks.findBlocker(claim); claim.blocker == nil {
+	if !locks.updateBlocker(claim) {
 		return false
 	}
 	if call.Request.Attempt.GetIsOutOfOrder() {
@@ -92,7 +94,7 @@ func (r *Replica) awaitLocks(call *Call) bool {
 		return true
 	}
 	locks.addClaim(claim)
-	if call.Request.Operation == wire.Operation_OPERATION_PREPARE && call.lockedUntil == 0 {
+	if claim.isPrepare && call.lockedUntil == 0 {
 		// In a long queue, each lock would otherwise go to an attempt that has no time left to use it.
 		// safeguard: X2-half-of-the-time
 		call.lockedUntil = r.now() + (call.Deadline-r.now())/2
@@ -111,10 +113,10 @@ func (r *Replica) grantClaims(p *proposal, spaceCode wire.Code) {
 		if p.isFull() {
 			return
 		}
-		if !claim.blocker.isResolved {
+		if claim.isBehind(claim.blocker) && claim.isStalled == claim.blocker.isStalled {
 			continue
 		}
-		if claim.blocker = locks.findBlocker(claim); claim.blocker == nil {
+		if !locks.updateBlocker(claim) {
 			locks.release(claim)
 			claim.call.isGranted = true
 			r.addCall(claim.call, p, spaceCode)
@@ -163,27 +165,28 @@ func (r *Replica) tickTransactions() {
 	l.removeLockedCalls(func(call *Call) bool {
 		switch {
 		case call.lockedUntil != 0 && call.lockedUntil <= now:
-			call.Finish(wire.Refusef(wire.Code_CODE_OVERLOADED,
-				"other transactions held locks on the keys in shard %d for half of the timeout; the keys are too busy, or a shard of those is unavailable", r.view.Shard))
+			refusal := wire.Refusef(wire.Code_CODE_OVERLOADED,
+				"other transactions held locks on the keys in shard %d for half of the timeout; the keys are too busy, or a shard of those is unavailable", r.view.Shard)
+			refusal.IsLockTimeout = true
+			call.Finish(refusal)
 		case call.Deadline <= now:
 			call.Finish(wire.Refusef(wire.Code_CODE_UNAVAILABLE,
 				"a transaction held a lock on the request's keys in shard %d until the deadline; another of its shards may be unavailable", r.view.Shard))
 		}
 		return call.isFinished
 	})
-	for id, deadline := range l.attempts {
-		if deadline <= now {
-			delete(l.attempts, id)
-		}
-	}
+	l.attempts.removeExpired(now)
 	for _, held := range l.locks.held {
-		_, isRunning := l.attempts[string(held.AttemptId)]
+		isRunning := l.attempts.isRunning(held.AttemptId)
 		switch {
 		// A decision that is only proposed may still be lost.
 		// safeguard: X5-recover-applied-records
 		case r.records[held.Timestamp] == nil:
 		case held.isRecovering.Load():
-			held.recoverAt = now + recoveryDelay
+			if now >= held.recoverAt {
+				l.locks.hasReleased = l.locks.hasReleased || (!held.isStalled && len(l.locks.claims) > 0)
+				held.isStalled, held.recoverAt = true, now+recoveryDelay
+			}
 		case now >= held.recoverAt && !held.isResolved && !isRunning && l.isServing():
 			held.isRecovering.Store(true)
 			held.recoverAt = now + recoveryDelay

@@ -115,16 +115,15 @@ func (r *Replica) admitRead(call *Call) {
 		r.admitPoll(call)
 		return
 	}
-	given, timestamp := hlc.Timestamp(request.At), hlc.Timestamp(request.At)
-	if request.At == 0 {
-		given = hlc.Timestamp(request.After)
-		// safeguard: session-timestamp
-		timestamp = max(l.stamper.readClockFor(call), l.HighWater, given+1)
-	}
-	// safeguard: T3-read-raises-high-water
-	if !l.stamper.acquire(call, given, timestamp) {
+	// safeguard: T14-scan-awaits-locks
+	if isCurrentScan(request) && r.awaitLocks(call) {
 		return
 	}
+	timestamp, ok := l.acquireReadTimestamp(call)
+	if !ok {
+		return
+	}
+	call.hasMetLocks = request.Operation == wire.Operation_OPERATION_READ_TIMESTAMP && l.locks.hasWriteLocks(call.tenant())
 	r.updateWriteHold(call)
 	read := r.newRead(call, timestamp)
 	// safeguard: pending-write-wait
@@ -132,6 +131,31 @@ func (r *Replica) admitRead(call *Call) {
 		awaited.reads = append(awaited.reads, read)
 	} else {
 		r.startRead(read)
+	}
+}
+
+// acquireReadTimestamp returns false if it has blocked or refused call.
+func (l *leadership) acquireReadTimestamp(call *Call) (hlc.Timestamp, bool) {
+	given, timestamp := hlc.Timestamp(call.Request.At), hlc.Timestamp(call.Request.At)
+	if given == 0 {
+		given = hlc.Timestamp(call.Request.After)
+		// safeguard: session-timestamp
+		timestamp = max(l.stamper.readClockFor(call), l.HighWater, given+1)
+	}
+	// safeguard: T3-read-raises-high-water
+	return timestamp, l.stamper.acquire(call, given, timestamp)
+}
+
+func isCurrentScan(request *wire.Request) bool {
+	return request.Operation == wire.Operation_OPERATION_SCAN && request.At == 0
+}
+
+// evaluateWaitingScan takes the timestamp before the next lock does, and reads once p is applied (T14).
+func (r *Replica) evaluateWaitingScan(call *Call, p *proposal) {
+	if l := r.leader; !call.isGranted { // A split has replaced the lock table.
+		l.admissible = append(l.admissible, call)
+	} else if timestamp, ok := l.acquireReadTimestamp(call); ok {
+		p.reads = append(p.reads, r.newRead(call, timestamp))
 	}
 }
 
@@ -156,6 +180,9 @@ func (r *Replica) findAwaitedProposal(read *Read) *proposal {
 	awaited := l.findPendingFence(read.Call.tenant())
 	for write := range l.visitWrites(read.Call.tenant(), request.Key) {
 		switch written := hlc.Timestamp(write.mutation.Timestamp); {
+		// A retry record changes no result. It may have passed a lock, whose transaction can be acknowledged above it.
+		// safeguard: T3-no-rewind-below-record
+		case !write.mutation.StoresVersion():
 		// safeguard: X4-no-rewind
 		case written > read.Timestamp || write.isLocked:
 			// safeguard: fix-read-below-old-write
@@ -229,7 +256,7 @@ func (r *Replica) startRead(read Read) {
 		r.host.StartRead(read)
 	case operation == wire.Operation_OPERATION_READ_TIMESTAMP:
 		response := &wire.Response{
-			Timestamp: uint64(read.Timestamp), Watermark: r.state.Watermark, Route: r.makeRoute(),
+			Timestamp: uint64(read.Timestamp), Watermark: r.state.Watermark, Route: r.makeRoute(), HasWriteLocks: call.hasMetLocks,
 			AcceptsBulkWrites: r.config.VersionGate.IsActive(clusterversion.Extended),
 		}
 		if call.Request.DescribesLeader {

@@ -31,6 +31,8 @@ type Status struct {
 	LearnerLag         uint64
 	// HasGarbage is set if a higher watermark would free something.
 	HasGarbage bool
+	// IsWatermarkEarly is that of wire.ShardState.
+	IsWatermarkEarly bool
 	// ImplicitWatermarkAt is the monotonic time from which an idle leader reports Host.GetWatermarkLimit.
 	ImplicitWatermarkAt time.Duration
 }
@@ -51,7 +53,7 @@ func (r *Replica) makeStatus() Status {
 		Status: r.Member.GetStatus(), Descriptor: r.state.Shard, Merge: r.state.Merge, Replica: r.Member.ID(),
 		Holds: r.view.holds.Load(), SafePointVersion: r.state.SafePointVersion, heldFences: r.heldFences,
 		HasCommitted: consensus.HasAppliedEntry(r.state), Watermark: hlc.Timestamp(r.state.Watermark), View: r.view,
-		HasGarbage: hlc.Timestamp(r.state.Watermark) < r.garbageUntil, ImplicitWatermarkAt: r.cleanup.nextAt + implicitDelay,
+		HasGarbage: r.hasGarbage(), IsWatermarkEarly: r.state.IsWatermarkEarly, ImplicitWatermarkAt: r.cleanup.nextAt + implicitDelay,
 	}
 	if learner := r.state.Shard.FindNewestLearner(); learner != nil && r.leader != nil {
 		status.LearnerLag, status.HasLearnerSnapshot = r.leader.MeasureLag(learner)

@@ -4,7 +4,6 @@ package shard
 
 import (
 	"slices"
-	"time"
 
 	"github.com/driftproof/driftproof/internal/base/hlc"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -20,10 +19,7 @@ func (r *Replica) beginAttempt(call *Call) {
 	if !ok {
 		return
 	}
-	if l.attempts == nil {
-		l.attempts = map[string]time.Duration{}
-	}
-	l.attempts[string(call.Request.Attempt.Id)] = call.Deadline
+	l.attempts.add(call)
 	call.Finish(&wire.Response{Code: wire.Code_CODE_SPANS_SHARDS, Timestamp: uint64(timestamp)})
 }
 
@@ -68,7 +64,7 @@ func (r *Replica) evaluatePrepare(call *Call, p *proposal, timestamp hlc.Timesta
 	response.Route = r.makeRoute()
 	// The attempt's decision will follow in this leadership's log, so it is committed only if this entry is.
 	// safeguard: X5-early-answer
-	if _, isRunning := l.attempts[string(request.Attempt.Id)]; isRunning && response.Code == wire.Code_CODE_OK {
+	if isRunning := l.attempts.isRunning(request.Attempt.Id); isRunning && response.Code == wire.Code_CODE_OK {
 		call.Finish(response)
 	} else {
 		p.addResult(call, response)
@@ -99,14 +95,17 @@ func (r *Replica) evaluateAdmission(call *Call) {
 // evaluateDecision ends the attempt, and resolves its locks in this shard. Only here are all attempts of a request ordered (T11).
 func (r *Replica) evaluateDecision(call *Call, p *proposal, timestamp hlc.Timestamp) error {
 	l, request, attempt := r.leader, call.Request, call.Request.Attempt
-	_, isRunning := l.attempts[string(attempt.Id)]
-	delete(l.attempts, string(attempt.Id))
+	isRunning := l.attempts.remove(string(attempt.Id))
 	response, err := r.findEarlierOutcome(call, timestamp)
 	var commit uint64
 	switch {
 	case err != nil:
 		return err
 	case response != nil:
+	// A failed condition is recorded, and so ends the other attempts. No other refusal does.
+	// safeguard: X1-concurrent-repeat
+	case attempt.CommitTimestamp == 0 && attempt.FailedStep == nil && l.attempts.hasRequest(call):
+		response = wire.Refusef(wire.Code_CODE_OUTCOME_UNKNOWN, "another attempt of this transaction is still running on shard %d", r.view.Shard)
 	case attempt.CommitTimestamp == 0:
 		if response = (&wire.Response{}); attempt.FailedStep != nil {
 			l.recordFailedCondition(p, call, timestamp, *attempt.FailedStep)
@@ -148,6 +147,8 @@ func (r *Replica) resolveLocks(call *Call, p *proposal, commit uint64, timestamp
 				r.host.Fail(err) // The entry may still be sent, so it must be complete, and the call must not be refused.
 			}
 			for _, growth := range growths {
+				// safeguard: A3-growth-at-commit
+				growth.timestamp = hlc.Timestamp(commit)
 				l.groups.recordGrowth(growth)
 			}
 			// safeguard: X1-retry-record
@@ -171,7 +172,7 @@ func (l *leadership) proposeResolution(p *proposal, held *lock, resolution *wire
 // answerDecision answers through the log, so a deposed leader cannot call a successor's attempt aborted.
 func (l *leadership) answerDecision(call *Call, p *proposal) {
 	id := call.Request.Attempt.Id
-	if _, isRunning := l.attempts[string(id)]; isRunning {
+	if l.attempts.isRunning(id) {
 		call.Finish(&wire.Response{Code: wire.Code_CODE_LOCKED})
 		return
 	}

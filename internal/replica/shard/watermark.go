@@ -30,6 +30,11 @@ func (c *cleanup) scheduleWatermark(delay time.Duration) {
 	c.isWatched, c.isAwaited, c.hasIssuedTimestamp = false, false, false
 }
 
+// hasGarbage reports whether a higher watermark would free something.
+func (d *shardData) hasGarbage() bool {
+	return hlc.Timestamp(d.state.Watermark) < d.garbageUntil || d.state.IsWatermarkEarly
+}
+
 // getDueWatermark returns the highest watermark that the leader may log now.
 func (c *cleanup) getDueWatermark() hlc.Timestamp {
 	watermark := min(c.host.GetWatermarkLimit(c.view.Span), c.readClock())
@@ -62,7 +67,7 @@ func (d *shardData) describeWatermarkWait() *wire.Response {
 // proposeWatermark raises the watermark toward the safe point, at most once per GC interval unless a read waits for that (G2).
 func (c *cleanup) proposeWatermark(l *leadership) {
 	current := hlc.Timestamp(c.state.Watermark)
-	isDue := c.isAwaited || (c.now() >= c.nextAt && (current < c.garbageUntil || c.isWatched || c.hasEndedHold()))
+	isDue := c.isAwaited || (c.now() >= c.nextAt && (c.hasGarbage() || c.isWatched || c.hasEndedHold()))
 	if !isDue || !l.hasCapacity() || c.state.Merge != nil || l.hasPendingDescriptor() {
 		return
 	}

@@ -91,6 +91,9 @@ func (r *Replica) evaluate(call *Call, p *proposal, spaceCode wire.Code) error {
 	case isDescriptorChange(request.Operation):
 		r.evaluateDescriptorChange(call, p)
 		return nil
+	case isCurrentScan(request):
+		r.evaluateWaitingScan(call, p)
+		return nil
 	case isReplicaRead(request):
 		// The entry's timestamp lets followers answer the next read at this timestamp.
 		if at := hlc.Timestamp(request.At); l.stamper.acquire(call, at, at) {

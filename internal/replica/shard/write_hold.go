@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"slices"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/base/keyspace"
@@ -11,7 +12,7 @@ import (
 // and may end at any time, because the multi-get checks its keys afterwards: a hold affects progress, and no result.
 type writeHolds struct {
 	byID       map[writeHoldID]writeHold
-	holdCounts map[heldKey]int
+	holdCounts map[holdTarget]int
 	// latestExpiry is at or above every hold's expiry, and at most wire.MaxWriteHold ahead.
 	latestExpiry time.Duration
 	// flushAt is when all writes that wait now proceed, even if later readers hold their keys. One common
@@ -34,8 +35,14 @@ func makeHeldKey(call *Call, key []byte) heldKey {
 	return heldKey{call.tenant(), hashKey(call.tenant(), key)}
 }
 
+// holdTarget is a key, and whether its hold lets the attempts that have locks finish. The reader may be waiting for those.
+type holdTarget struct {
+	heldKey
+	drainsLocks bool
+}
+
 type writeHold struct {
-	keys   []heldKey
+	keys   []holdTarget
 	expiry time.Duration
 }
 
@@ -54,11 +61,11 @@ func (r *Replica) updateWriteHold(call *Call) {
 		return
 	}
 	if holds.byID == nil {
-		holds.byID, holds.holdCounts = map[writeHoldID]writeHold{}, map[heldKey]int{}
+		holds.byID, holds.holdCounts = map[writeHoldID]writeHold{}, map[holdTarget]int{}
 	}
 	hold := writeHold{expiry: r.now() + min(time.Duration(request.HoldMs)*time.Millisecond, wire.MaxWriteHold)}
 	for _, checked := range request.CheckedKeys {
-		key := makeHeldKey(call, checked.Key)
+		key := holdTarget{makeHeldKey(call, checked.Key), request.DrainsLocks}
 		hold.keys = append(hold.keys, key)
 		holds.holdCounts[key]++
 	}
@@ -108,12 +115,12 @@ func (h *writeHolds) delaysWrite(call *Call, now time.Duration) bool {
 }
 
 func (h *writeHolds) coversWrite(call *Call) bool {
-	for _, step := range call.Request.Steps {
-		if h.holdCounts[makeHeldKey(call, step.Key)] > 0 {
-			return true
-		}
+	isHeld := func(key []byte) bool {
+		held := makeHeldKey(call, key)
+		// safeguard: T13-drain-locks
+		return h.holdCounts[holdTarget{held, false}] > 0 || (h.holdCounts[holdTarget{held, true}] > 0 && !call.Request.Attempt.GetHasLocks())
 	}
-	return h.holdCounts[makeHeldKey(call, call.Request.Key)] > 0
+	return isHeld(call.Request.Key) || slices.ContainsFunc(call.Request.Steps, func(step *wire.TransactionStep) bool { return isHeld(step.Key) })
 }
 
 // unblockHeldWrites lets the held writes try again, ahead of newer ones.

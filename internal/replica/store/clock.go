@@ -17,6 +17,14 @@ func (s *Store) ClockStatus() (offset time.Duration, isHealthy bool) {
 	return s.peers.GetView().EstimateClockOffset(now), !now.IsUnverified || now.Monotonic-s.startedAt < lease.Period
 }
 
+// ReadVerifiedTime returns the time that the node stamps with, or 0 while its clock is unverified.
+func (s *Store) ReadVerifiedTime() hlc.Timestamp {
+	if now := s.config.Clock.Read(); !now.IsUnverified {
+		return now.Timestamp()
+	}
+	return 0
+}
+
 func (s *Store) hasSkewedMember(descriptor *wire.Descriptor, now hlc.Reading) bool {
 	peers := s.peers.GetView()
 	return slices.ContainsFunc(descriptor.GetReplicas(), func(member *wire.Replica) bool {

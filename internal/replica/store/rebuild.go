@@ -119,6 +119,8 @@ func (s *Store) ReplaceSurvivor(survivor *wire.Descriptor, replacement *wire.Reb
 		state.HasExpiries = s.config.VersionGate().Required >= clusterversion.Extended
 		// safeguard: S8-watermark
 		state.AppliedTimestamp, state.Watermark = replacement.Floor, replacement.Floor
+		// safeguard: S8-retry-records
+		state.IsWatermarkEarly = s.config.VersionGate.IsActive(clusterversion.Guarded)
 		for _, fence := range rebuilt.Fences {
 			fence.Timestamp = replacement.Floor
 		}

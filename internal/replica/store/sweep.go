@@ -45,7 +45,7 @@ func (s *sweeper) sweepReplicas() {
 	now := s.store.config.Runtime.Now()
 	for _, replica := range s.store.registry.list() {
 		status := replica.Status()
-		if status.Watermark == 0 || status.View.IsFrozen {
+		if status.Watermark == 0 || status.IsWatermarkEarly || status.View.IsFrozen {
 			continue
 		}
 		swept[status.View] = status

@@ -64,18 +64,42 @@ func (a *attempt) prepareAll(ctx context.Context) (refusal *wire.Response) {
 	for remainingCount := len(spans); remainingCount > 0 && cmp.Or(refusals...) == nil; remainingCount-- {
 		if !a.isOrdered && remainingCount < len(spans) && remainingCount > 2 {
 			task.RunParallel(a.Runtime, remainingCount, remainingCount, func(index int) {
-				results[index], refusals[index] = a.prepareSpan(ctx, spans[index], true)
+				results[index], refusals[index] = a.prepareSpan(ctx, &spans[index], true, true)
 			})
 			break
 		}
-		results[remainingCount-1], refusals[remainingCount-1] = a.prepareSpan(ctx, spans[remainingCount-1], false)
+		results[remainingCount-1], refusals[remainingCount-1] = a.prepareSpan(ctx, &spans[remainingCount-1], false, remainingCount < len(spans))
+	}
+	refusal = slices.MaxFunc(refusals, func(a, b *wire.Response) int { return cmp.Compare(rankRefusal(a), rankRefusal(b)) })
+	// safeguard: X2-reads-before-conditions
+	if refusal.GetCode() == wire.Code_CODE_CONDITION_FAILED {
+		refusal = cmp.Or(a.prepareReads(ctx, spans, results), refusal)
 	}
 	a.participants = slices.Concat(results...)
 	for _, prepared := range a.participants {
 		// safeguard: X3-highest-lock
 		a.commitTimestamp = max(a.commitTimestamp, prepared.response.Timestamp)
 	}
-	return slices.MaxFunc(refusals, func(a, b *wire.Response) int { return cmp.Compare(rankRefusal(a), rankRefusal(b)) })
+	return refusal
+}
+
+// prepareReads validates the reads in unlocked, which has the remainder of each span, and adds their locks to results.
+// A condition may come from a read, so its failure counts only if all reads are unchanged after it.
+func (a *attempt) prepareReads(ctx context.Context, unlocked []keyspace.Span, results [][]participant) (refusal *wire.Response) {
+	reads := &attempt{Coordinator: a.Coordinator, request: a.request.CloneVT(), begunAt: a.begunAt}
+	reads.request.Steps = nil
+	for _, step := range a.request.Steps {
+		if step.IsRead {
+			reads.request.Steps = append(reads.request.Steps, &wire.TransactionStep{Operation: wire.Operation_OPERATION_GET, Key: step.Key, IsRead: true})
+		}
+	}
+	for index := len(unlocked) - 1; index >= 0 && refusal == nil; index-- {
+		hasLowerLocks := slices.ContainsFunc(results[:index+1], func(prepared []participant) bool { return len(prepared) > 0 })
+		var prepared []participant
+		prepared, refusal = reads.prepareSpan(ctx, &unlocked[index], hasLowerLocks, true)
+		results[index] = append(results[index], prepared...)
+	}
+	return refusal
 }
 
 // rankRefusal prefers final refusals, and among them a conflict, since the conditions may come from outdated reads.
@@ -86,10 +110,10 @@ func rankRefusal(refusal *wire.Response) int {
 	return 2 + slices.Index([]wire.Code{wire.Code_CODE_CONDITION_FAILED, wire.Code_CODE_CONFLICT, wire.Code_CODE_TENANT_NOT_FOUND}, refusal.Code)
 }
 
-// prepareSpan takes one request, unless the shard has split. Further ones are out of order.
-func (a *attempt) prepareSpan(ctx context.Context, span keyspace.Span, isOutOfOrder bool) (participants []participant, refusal *wire.Response) {
-	for ; len(span.Start) > 0; isOutOfOrder = true {
-		steps, ranges := a.selectPart(span)
+// prepareSpan takes one request, unless the shard has split. Further ones are out of order. It removes the locked part from span.
+func (a *attempt) prepareSpan(ctx context.Context, span *keyspace.Span, isOutOfOrder, hasLocks bool) (participants []participant, refusal *wire.Response) {
+	for ; len(span.Start) > 0; isOutOfOrder, hasLocks = true, true {
+		steps, ranges := a.selectPart(*span)
 		if len(steps)+len(ranges) == 0 {
 			break
 		}
@@ -97,7 +121,7 @@ func (a *attempt) prepareSpan(ctx context.Context, span keyspace.Span, isOutOfOr
 		// The router sends no prepare again that may have been executed.
 		response := a.Router.Do(ctx, &wire.Request{
 			Operation: wire.Operation_OPERATION_PREPARE, TenantId: a.request.TenantId, Key: keys.Start, After: a.begunAt,
-			Attempt: &wire.Attempt{Id: a.request.Attempt.Id, PrimaryKey: a.request.Key, IsOutOfOrder: isOutOfOrder},
+			Attempt: &wire.Attempt{Id: a.request.Attempt.Id, PrimaryKey: a.request.Key, IsOutOfOrder: isOutOfOrder, HasLocks: hasLocks},
 			Steps:   steps, Ranges: ranges, ReadTimestamp: a.request.ReadTimestamp, TenantCreatedAt: a.request.TenantCreatedAt,
 		})
 		switch response.Code {

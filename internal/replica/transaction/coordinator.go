@@ -32,8 +32,18 @@ type Coordinator struct {
 
 // Execute answers an OPERATION_TRANSACT, which it modifies. ctx ends when the node stops.
 func (c *Coordinator) Execute(ctx context.Context, request *wire.Request) *wire.Response {
-	// The limit bounds how long an unavailable shard keeps keys of the others locked.
-	deadline := c.Runtime.Now().Add(min(cmp.Or(request.GetTimeout(), wire.DefaultTimeout), wire.DefaultTimeout))
+	startedAt, timeout := c.Runtime.Now(), cmp.Or(request.GetTimeout(), wire.DefaultTimeout)
+	for elapsed := time.Duration(0); ; {
+		// The limit bounds how long an unavailable shard keeps keys of the others locked.
+		response := c.runAttempts(ctx, request, startedAt.Add(min(timeout, elapsed+wire.DefaultTimeout)))
+		if elapsed = c.Runtime.Now().Sub(startedAt); !response.IsLockTimeout || timeout <= wire.DefaultTimeout || elapsed >= timeout/2 {
+			return response
+		}
+	}
+}
+
+// runAttempts repeats an attempt that could not wait for a lock.
+func (c *Coordinator) runAttempts(ctx context.Context, request *wire.Request, deadline time.Time) *wire.Response {
 	response := c.runAttempt(ctx, request, deadline, false)
 	for response.Code == wire.Code_CODE_LOCKED {
 		if !c.Runtime.Now().Before(deadline) {

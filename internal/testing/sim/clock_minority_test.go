@@ -2,10 +2,14 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/wire"
 )
 
 func TestSmallerOfTwoZonesStampsNoWrite(t *testing.T) {
@@ -105,5 +109,37 @@ func TestClockThatOnlyItsOwnNodeVerifiedMovesNoTimestamp(t *testing.T) {
 		c.HealNetwork()
 		c.Sleep(10 * time.Second)
 		require.Less(c, client.MustPut(tenant, "key").Timestamp.Sub(c.Now().Timestamp()), 5*time.Second)
+	})
+}
+
+// Most nodes, with the catalog, adopt a wrong time. The others keep the right one, and serve their shard until the partition heals.
+func TestWrongTimeDuringAPartitionShortensNoRetention(t *testing.T) {
+	const retention = 30 * time.Second
+	runScenarioWithSeeds(t, 1, Config{NodeCount: 9, RepairDelay: time.Hour, Retention: retention, CommonClockError: time.Hour}, func(c *Cluster) {
+		client, tenant, leader := createTenantWithKey(c)
+		c.WaitUntilSettled()
+		descriptor, _ := c.Locate(tenant.ID, "key")
+		catalog, _ := c.Locate(keyspace.CatalogTenant, keyspace.CatalogRootKey)
+		followers := c.listFollowers(descriptor, leader)
+		minority := []*Node{leader, followers[0]}
+		if catalog.FindByNode(followers[0].ID()) != nil {
+			minority[1] = followers[1]
+		}
+		majority := slices.DeleteFunc(slices.Clone(c.Nodes), func(node *Node) bool { return slices.Contains(minority, node) })
+		c.Partition(minority...)
+		setClockOffsets(majority, time.Hour)
+		c.Sleep(80*time.Second + retention)
+		setClockOffsets(majority, 0)
+		send := func(operation wire.Operation, at uint64) *wire.Response {
+			return c.NewClient().Do(&wire.Request{Operation: operation, TenantId: uint64(tenant.ID), Key: []byte("unrecorded"), At: at})
+		}
+		put := send(wire.Operation_OPERATION_PUT, 0)
+		require.NoError(c, put.Err())
+		require.NoError(c, send(wire.Operation_OPERATION_DELETE, 0).Err())
+		c.HealNetwork()
+		for end := c.now + retention - 5*time.Second; c.now < end; c.Sleep(time.Second) {
+			require.NotEqual(c, wire.Code_CODE_BELOW_WATERMARK, send(wire.Operation_OPERATION_GET, put.Timestamp).Code, "a wrong clock started cleanup early")
+		}
+		client.MustPut(tenant, "key")
 	})
 }

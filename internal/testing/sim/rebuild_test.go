@@ -180,3 +180,26 @@ func TestCatalogIsNotRebuilt(t *testing.T) {
 		require.ErrorContains(c, err, "restore a backup into a new cluster")
 	})
 }
+
+func TestIdempotencyKeyOutlastsARebuildForTheRetention(t *testing.T) {
+	config := rebuildConfig
+	config.Retention = time.Minute
+	runScenario(t, config, func(c *Cluster) {
+		f := newSettledFixture(c)
+		repeatPut := func() uint64 {
+			response := f.sendUnrecorded(wire.Operation_OPERATION_PUT, "unrecorded", 0, 0)
+			require.NoError(c, response.Err())
+			return response.Timestamp
+		}
+		first := repeatPut()
+		require.NoError(c, f.client.Do(&wire.Request{Operation: wire.Operation_OPERATION_DELETE, TenantId: uint64(f.tenant.ID), Key: []byte("unrecorded")}).Err())
+		c.Sleep(time.Second)
+		f.killAndRebuild(f.leader, f.lagging)
+		c.Sleep(15 * time.Second)
+		f.client.MustSplit(f.tenant.ID, "second")
+		require.Equal(c, first, repeatPut(), "a repeat applied again after a rebuild")
+		c.Sleep(config.Retention + 10*time.Second)
+		require.Greater(c, repeatPut(), first, "the idempotency key outlasted the retention")
+		require.NoError(c, f.client.Do(&wire.Request{Operation: wire.Operation_OPERATION_DELETE, TenantId: uint64(f.tenant.ID), Key: []byte("unrecorded")}).Err())
+	})
+}

@@ -370,17 +370,7 @@ func TestSnapshotCarriesALock(t *testing.T) {
 func TestRebuiltShardResolvesItsLock(t *testing.T) {
 	runTwoPhase(t, Config{NodeCount: 9, RepairDelay: time.Hour, Retention: 20 * time.Second}, func(f *twoPhaseFixture) {
 		primary, _ := f.Locate(f.tenant.ID, "a")
-		for _, member := range primary.Replicas[:2] {
-			added := f.listNonMembers(primary)[0]
-			f.client.MustChange(f.tenant.ID, "z", func(d *wire.Descriptor) bool { return d.IsStable() && d.FindByNode(member.Node()) == nil }, func(d *wire.Descriptor) error {
-				for _, node := range f.listNonMembers(d) {
-					if primary.FindByNode(node.ID()) == nil && f.config.getZone(node.index) == f.config.getZone(f.FindNode(member.Node()).index) {
-						added = node
-					}
-				}
-				return f.client.ChangeReplicas(d, added.ID(), member.Node())
-			})
-		}
+		f.separateShards()
 		a := f.prepareBoth()
 		secondary, _ := f.Locate(f.tenant.ID, "z")
 		f.put("y")
