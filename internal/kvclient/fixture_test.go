@@ -135,7 +135,7 @@ func (c *fakeCluster) Call(_ context.Context, _ string, request *wire.Request) (
 }
 
 func (c *fakeCluster) checkKeys(shard *fakeShard, request *wire.Request) *wire.Response {
-	response := &wire.Response{Timestamp: shard.issueTimestamp(request.After), Watermark: shard.watermark, Route: shard.route, HasCheckedKeys: true}
+	response := &wire.Response{Timestamp: shard.issueTimestamp(request.After), Watermark: shard.watermark, Route: shard.route}
 	for index, checked := range request.CheckedKeys {
 		tenant := keyspace.TenantID(request.TenantId)
 		versions := c.versions[string(keyspace.MakeKey(tenant, checked.Key))]

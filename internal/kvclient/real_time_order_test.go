@@ -33,13 +33,12 @@ func TestMultiGetKeepsTheRealTimeOrderOfUnrelatedWrites(t *testing.T) {
 func TestMultiGetReadsOnlyChangedKeysAgain(t *testing.T) {
 	const timestampRead, get = wire.Operation_OPERATION_READ_TIMESTAMP, wire.Operation_OPERATION_GET
 	for name, test := range map[string]struct {
-		isSplit, isChanged, isOldLeader bool
-		timestampReadCount, getCount    int
+		isSplit, isChanged           bool
+		timestampReadCount, getCount int
 	}{
-		"one shard":         {isChanged: true, timestampReadCount: 1, getCount: 2},
-		"unchanged":         {isSplit: true, timestampReadCount: 4, getCount: 2},
-		"changed":           {isSplit: true, isChanged: true, timestampReadCount: 8, getCount: 3},
-		"cluster version 3": {isSplit: true, isChanged: true, isOldLeader: true, timestampReadCount: 6, getCount: 4},
+		"one shard": {isChanged: true, timestampReadCount: 1, getCount: 2},
+		"unchanged": {isSplit: true, timestampReadCount: 4, getCount: 2},
+		"changed":   {isSplit: true, isChanged: true, timestampReadCount: 8, getCount: 3},
 	} {
 		t.Run(name, func(t *testing.T) {
 			cluster := newFakeCluster()
@@ -53,9 +52,6 @@ func TestMultiGetReadsOnlyChangedKeysAgain(t *testing.T) {
 				if counts[request.Operation]++; test.isChanged && request.Operation == get && counts[get] == 2 {
 					shard.clock = max(shard.clock, request.At)
 					cluster.executeWrite(shard, request)
-				}
-				if test.isOldLeader && request.Operation == timestampRead {
-					return &wire.Response{Timestamp: shard.issueTimestamp(request.After), Route: shard.route}
 				}
 				return nil
 			}

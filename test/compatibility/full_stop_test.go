@@ -13,10 +13,10 @@ import (
 	"github.com/driftproof/driftproof/test/harness"
 )
 
-// The builds below cluster version 3 do not run beside this one, but their data opens.
+// The builds below cluster version 4 do not run beside this one, but their data opens.
 func TestUpgradeWithAFullStop(t *testing.T) {
 	t.Parallel()
-	for _, version := range []clusterversion.Version{clusterversion.Legacy, clusterversion.Initial} {
+	for _, version := range []clusterversion.Version{clusterversion.Legacy, clusterversion.Initial, clusterversion.Fenced} {
 		t.Run(fmt.Sprint("from version ", version), func(t *testing.T) {
 			t.Parallel()
 			predecessor := buildRelease(t, version)
@@ -44,7 +44,7 @@ func checkFullStop(t *testing.T, version clusterversion.Version, predecessor str
 	replaceBinaries(t, current, cluster.Nodes...)
 	harness.WaitUntilServing(t, cluster)
 	owner.RequireContents(t, first, 0, expected)
-	require.EqualValues(t, clusterversion.Initial, readStatus(t, cluster).ClusterVersion)
+	require.EqualValues(t, max(version, clusterversion.Initial), readStatus(t, cluster).ClusterVersion)
 	if version == clusterversion.Legacy {
 		requireDirectoryRefused(t, first, predecessor, "identity has format version 2, but this binary supports only version 1")
 		harness.RestartNodes(t, cluster, first)

@@ -28,7 +28,7 @@ func TestRollingUpgrade(t *testing.T) {
 		checkRollingUpgrade(t, current, buildBinary(t, repositoryRoot,
 			"-X main.releaseVersion=next -X github.com/driftproof/driftproof/internal/base/clusterversion.supportsNextVersion=true"))
 	})
-	for version := clusterversion.Fenced; version < supported.Maximum; version++ {
+	for version := clusterversion.Extended; version < supported.Maximum; version++ {
 		t.Run(fmt.Sprint("from version ", version), func(t *testing.T) { checkRollingUpgrade(t, buildRelease(t, version), current) })
 	}
 	if *predecessorBinary != "" {
@@ -66,12 +66,10 @@ func checkRollingUpgrade(t *testing.T, predecessor, successor string) {
 	u.restartInTurn(successor, last)
 	u.requireVersion(oldVersion)
 
-	if oldVersion < uint32(clusterversion.Extended) {
-		require.ErrorContains(t, u.watchLoad(), "need cluster version 4")
-	}
+	require.NoError(t, u.watchLoad())
 	require.NoError(t, u.runUpgradeCommand())
 	u.requireVersion(newVersion)
-	require.NoError(t, u.watchLoad(), "a leader from before the upgrade starts a lineage")
+	require.NoError(t, u.watchLoad())
 	load.WaitForPuts(t, putsPerStep)
 	added, err := cluster.AddNodeWithBinary(t.Context(), successor)
 	require.NoError(t, err)

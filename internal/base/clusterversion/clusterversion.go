@@ -33,7 +33,7 @@ const (
 
 	oldest = Initial
 	// oldestPeer is the version that every other node's build must support, even while an earlier one is active.
-	oldestPeer = Fenced
+	oldestPeer = Extended
 	latest     = Guarded
 )
 

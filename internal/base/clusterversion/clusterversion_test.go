@@ -7,13 +7,13 @@ import (
 )
 
 func TestPeersNeedACommonVersion(t *testing.T) {
-	older, newer := Range{2, 3}, Range{2, 4}
-	before, during := State{Active: 2, Required: 2}, State{Active: 2, Required: 4}
+	older, newer := Range{2, 4}, Range{2, 5}
+	before, during := State{Active: 2, Required: 2}, State{Active: 2, Required: 5}
 	require.NoError(t, CheckPeers(older.Restrict(before), newer.Restrict(before)))
 	require.NoError(t, CheckPeers(newer.Restrict(during), newer.Restrict(before)))
-	require.ErrorContains(t, CheckPeers(older.Restrict(before), newer.Restrict(during)), "one that supports version 4")
-	require.ErrorContains(t, CheckPeers(newer.Restrict(during), older.Restrict(State{})), "one that supports version 4")
-	require.ErrorIs(t, CheckPeers(Range{2, 2}, newer.Restrict(before)), ErrOutdatedPeer)
+	require.ErrorContains(t, CheckPeers(older.Restrict(before), newer.Restrict(during)), "one that supports version 5")
+	require.ErrorContains(t, CheckPeers(newer.Restrict(during), older.Restrict(State{})), "one that supports version 5")
+	require.ErrorIs(t, CheckPeers(Range{2, 3}, newer.Restrict(before)), ErrOutdatedPeer)
 }
 
 func TestBuildMustSupportActiveAndRequiredVersion(t *testing.T) {

@@ -14,7 +14,7 @@ import (
 )
 
 func (n *testNode) getAnnouncedRecord() *wire.PeerRecord {
-	response, err := n.Membership().HandleExchange(&wire.Announcement{MinimumVersion: uint32(clusterversion.Fenced), Sender: n.Membership().DescribeSelf()})
+	response, err := n.Membership().HandleExchange(&wire.Announcement{MinimumVersion: uint32(clusterversion.Extended), Sender: n.Membership().DescribeSelf()})
 	require.NoError(n.t, err)
 	return response.PeerRecord
 }

@@ -287,7 +287,7 @@ func TestMalformedIdentityIsRefused(t *testing.T) {
 	node := startNode(t, Config{Self: 2, ClusterID: "x"})
 	for expectedMessage, headers := range map[string][]string{
 		`stop all nodes`:                               {senderHeader, "1"},
-		`a build without cluster version 3`:            {versionsHeader, "2-2", senderHeader, "1"},
+		`a build without cluster version 4`:            {versionsHeader, "2-2", senderHeader, "1"},
 		`the sender can use cluster versions 98-99`:    {versionsHeader, "98-99", senderHeader, "1"},
 		`cluster versions "2-3x" do not have the form`: {versionsHeader, "2-3x", senderHeader, "1"},
 		`sender "one" is not a positive node ID`:       {versionsHeader, "2-99", senderHeader, "one"},
