@@ -27,8 +27,6 @@ type DB struct {
 	resolutions resolutionTable
 	// listPastTenants is nil without a fallback for name resolution.
 	listPastTenants PastTenantsFunction
-	// releaseCount counts the tasks of startRelease.
-	releaseCount atomic.Int64
 	// isRevalidating is set while a task of startRevalidation runs.
 	isRevalidating atomic.Bool
 	// estimatedTenantCount is the length of the last list of tenants, or twice what a refused one had read.

@@ -109,14 +109,10 @@ func (s *Session) createSnapshot(ctx context.Context, tenant keyspace.TenantID, 
 		s.Observe(fresh)
 		creation.AfterIsFresh = true
 	}
-	request := &wire.ControlRequest{RequestId: s.db.router.NewRequestID(), Operation: &wire.ControlRequest_CreateSnapshot{CreateSnapshot: creation}}
-	response, err := s.callController(ctx, request)
+	response, err := s.callController(ctx, &wire.ControlRequest{Operation: &wire.ControlRequest_CreateSnapshot{CreateSnapshot: creation}})
 	// safeguard: T9-snapshot-closes-timestamp
 	if err == nil && !at.IsSet {
 		err = s.db.closeSnapshot(ctx, decodeSnapshot(response.GetSnapshot()))
-	}
-	if wire.CodeOf(err) == wire.Code_CODE_OUTCOME_UNKNOWN {
-		s.db.startRelease(request, ttl)
 	}
 	if err != nil {
 		return Snapshot{}, at.CorrectError(err)
@@ -131,7 +127,7 @@ func (db *DB) closeSnapshot(ctx context.Context, snapshot Snapshot) error {
 		span = keyspace.TenantSpan(snapshot.TenantID)
 	}
 	if _, err := db.router.ReadTimestamp(ctx, span, snapshot.Timestamp, true); err != nil {
-		return wire.Errorf(wire.Code_CODE_OUTCOME_UNKNOWN, "snapshot %d will be released, because a shard has not accepted its timestamp: %v", snapshot.ID, err)
+		return wire.Errorf(wire.Code_CODE_OUTCOME_UNKNOWN, "snapshot %d exists, but a shard has not accepted its timestamp: %v", snapshot.ID, err)
 	}
 	return nil
 }

@@ -13,7 +13,8 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-func TestSnapshotWithAnUnknownOutcomeIsReleased(t *testing.T) {
+// A caller may resolve the outcome by a list, and then rely on the snapshot.
+func TestSnapshotWithAnUnknownOutcomeLastsForItsTTL(t *testing.T) {
 	runWithCluster(t, func(c *testCluster) {
 		session := kvclient.New(c.client, task.System{}).NewSession(0)
 		held, err := session.CreateSnapshot(c.Context(), 24*time.Hour, kvclient.OptionalTimestamp{}, false)
@@ -27,12 +28,15 @@ func TestSnapshotWithAnUnknownOutcomeIsReleased(t *testing.T) {
 		})
 		_, err = session.CreateSnapshot(c.Context(), 24*time.Hour, kvclient.OptionalTimestamp{}, false)
 		require.Equal(c, wire.Code_CODE_OUTCOME_UNKNOWN, wire.CodeOf(err))
-		time.Sleep(20 * time.Second)
 		c.shards.Intercept(c.deliverCall)
-		time.Sleep(20 * time.Second)
+		listed, err := session.ListSnapshots(c.Context())
+		require.NoError(c, err)
+		require.Len(c, listed, 2, "the attempts of one call make one snapshot")
+		require.Equal(c, held, listed[0])
+		time.Sleep(40 * time.Second)
 		snapshots, err := session.ListSnapshots(c.Context())
 		require.NoError(c, err)
-		require.Equal(c, []kvclient.Snapshot{held}, snapshots)
+		require.Equal(c, listed, snapshots, "a listed snapshot was deleted before its TTL")
 	})
 }
 

@@ -165,19 +165,19 @@ func (a *attempt) admitAll(ctx context.Context) (refusal *wire.Response) {
 }
 
 // decide sends the only decision of the attempt, so any refusal but CODE_OUTCOME_UNKNOWN is an abort.
-func (a *attempt) decide(ctx context.Context, verdict *wire.Attempt, ranges []*wire.KeyRange) *wire.Response {
+func (a *attempt) decide(ctx context.Context, verdict *wire.Attempt, ranges []*wire.KeyRange, after uint64) *wire.Response {
 	request := a.request
 	verdict.Id, verdict.PrimaryKey = request.Attempt.Id, request.Key
 	return a.callStore(ctx, &wire.Request{
 		Operation: wire.Operation_OPERATION_DECIDE, ShardId: request.ShardId, TenantId: request.TenantId, Key: request.Key,
-		After: max(a.begunAt, verdict.CommitTimestamp), Attempt: verdict, Steps: request.Steps, Ranges: ranges,
+		After: max(a.begunAt, after), Attempt: verdict, Steps: request.Steps, Ranges: ranges,
 		RequestId: request.RequestId, FirstAttempt: request.FirstAttempt, IsFirstAttempt: request.IsFirstAttempt, ChecksFenceFirst: request.ChecksFenceFirst,
 	})
 }
 
 func (a *attempt) commit(ctx context.Context) *wire.Response {
 	writtenKeys := a.listOtherKeys(func(prepared participant) bool { return prepared.hasWrites })
-	response := a.decide(ctx, &wire.Attempt{CommitTimestamp: a.commitTimestamp}, writtenKeys)
+	response := a.decide(ctx, &wire.Attempt{CommitTimestamp: a.commitTimestamp}, writtenKeys, a.commitTimestamp)
 	switch {
 	// safeguard: X5-unknown-decision
 	case response.Code == wire.Code_CODE_OUTCOME_UNKNOWN:
@@ -195,12 +195,12 @@ func (a *attempt) commit(ctx context.Context) *wire.Response {
 // abort returns refusal, unless an earlier attempt has a result. That one's writes may be the cause of refusal.
 func (a *attempt) abort(ctx context.Context, refusal *wire.Response) *wire.Response {
 	a.startResolution(ctx, 0, false)
-	verdict := &wire.Attempt{}
-	if refusal.Code == wire.Code_CODE_CONDITION_FAILED {
-		verdict.FailedStep = new(refusal.FailedStep)
+	verdict, after := &wire.Attempt{}, uint64(0)
+	if refusal.Code == wire.Code_CODE_CONDITION_FAILED { // A repeat returns the decision's timestamp.
+		verdict.FailedStep, after = new(refusal.FailedStep), refusal.Timestamp
 	}
 	// safeguard: X1-refusal-after-commit
-	if response := a.decide(ctx, verdict, nil); response.IsRepeated || (response.Code != wire.Code_CODE_OK && !a.request.IsFirstAttempt) {
+	if response := a.decide(ctx, verdict, nil, after); response.IsRepeated || (response.Code != wire.Code_CODE_OK && !a.request.IsFirstAttempt) {
 		return response
 	}
 	refusal.Route = nil // It is another shard's.

@@ -170,3 +170,19 @@ func TestCurrentReadDoesNotMoveBelowARetryRecord(t *testing.T) {
 		require.Equal(f, a.commit, response.VersionTimestamp, "a current read missed an acknowledged transaction")
 	})
 }
+
+func TestRepeatedFailureIsAboveTheWriteThatCausedIt(t *testing.T) {
+	runTwoPhase(t, twoPhaseConfig, func(f *twoPhaseFixture) {
+		f.client.MustLead(f.tenant.ID, "a", f.Nodes[1])
+		f.client.MustLead(f.tenant.ID, "z", f.Nodes[0])
+		f.Sleep(2 * time.Second)
+		cause, transaction := f.put("z"), &kvclient.Transaction{Items: makePuts("a", "z"), IdempotencyKey: "shipment"}
+		transaction.Items[1].IfAbsent = true
+		for range 2 {
+			tenant := f.openTenant()
+			_, err := tenant.Transact(context.Background(), transaction)
+			require.Equal(f, wire.Code_CODE_CONDITION_FAILED, wire.CodeOf(err))
+			require.Greater(f, tenant.GetSessionTimestamp(), cause, "a failure precedes its cause")
+		}
+	})
+}
