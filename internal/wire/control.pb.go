@@ -2498,7 +2498,9 @@ type NodeReport struct {
 	// The version of the Settings that the node has.
 	SettingsVersion uint64 `protobuf:"varint,51,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
 	// The recent rate of requests to this node, admitted or not, of each limited tenant that has any.
-	Demands       []*TenantRate `protobuf:"bytes,52,rep,name=demands,proto3" json:"demands,omitempty"`
+	Demands []*TenantRate `protobuf:"bytes,52,rep,name=demands,proto3" json:"demands,omitempty"`
+	// The time that the node stamps with, or 0 while its clock is unverified (G1).
+	VerifiedTime  uint64 `protobuf:"fixed64,53,opt,name=verified_time,json=verifiedTime,proto3" json:"verified_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2720,6 +2722,13 @@ func (x *NodeReport) GetDemands() []*TenantRate {
 		return x.Demands
 	}
 	return nil
+}
+
+func (x *NodeReport) GetVerifiedTime() uint64 {
+	if x != nil {
+		return x.VerifiedTime
+	}
+	return 0
 }
 
 // SafePoint is one committed state of garbage collection. No watermark may pass timestamp, or a hold that applies to its shard.
@@ -4169,8 +4178,7 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\x11term_acknowledged\x18\x03 \x01(\bR\x10termAcknowledged\x12$\n" +
 	"\vlearner_lag\x18\x04 \x01(\x04H\x00R\n" +
 	"learnerLag\x88\x01\x01B\x0e\n" +
-	"\f_learner_lag\"\xe5\n" +
-	"\n" +
+	"\f_learner_lag\"\x8a\v\n" +
 	"\n" +
 	"NodeReport\x120\n" +
 	"\x04node\x18\x01 \x01(\v2\x1c.driftproof.internal.v1.NodeR\x04node\x12&\n" +
@@ -4202,7 +4210,8 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\x0fvacated_version\x18p \x01(\x04R\x0evacatedVersion\x12=\n" +
 	"\ametrics\x182 \x01(\v2#.driftproof.internal.v1.NodeMetricsR\ametrics\x12)\n" +
 	"\x10settings_version\x183 \x01(\x04R\x0fsettingsVersion\x12<\n" +
-	"\ademands\x184 \x03(\v2\".driftproof.internal.v1.TenantRateR\ademands\"\xfd\x01\n" +
+	"\ademands\x184 \x03(\v2\".driftproof.internal.v1.TenantRateR\ademands\x12#\n" +
+	"\rverified_time\x185 \x01(\x06R\fverifiedTime\"\xfd\x01\n" +
 	"\tSafePoint\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x122\n" +

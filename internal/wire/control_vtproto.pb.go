@@ -912,6 +912,7 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.VacatedVersion = m.VacatedVersion
 	r.Metrics = m.Metrics.CloneVT()
 	r.SettingsVersion = m.SettingsVersion
+	r.VerifiedTime = m.VerifiedTime
 	if rhs := m.Serving; rhs != nil {
 		tmpContainer := make([]*ShardReport, len(rhs))
 		for k, v := range rhs {
@@ -3936,6 +3937,14 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb2
 	}
+	if m.VerifiedTime != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.VerifiedTime))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa9
+	}
 	if len(m.Demands) > 0 {
 		for iNdEx := len(m.Demands) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Demands[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -6383,6 +6392,9 @@ func (m *NodeReport) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.VerifiedTime != 0 {
+		n += 10
 	}
 	if m.ClusterVersion != nil {
 		l = m.ClusterVersion.SizeVT()
@@ -12782,6 +12794,16 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 53:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VerifiedTime", wireType)
+			}
+			m.VerifiedTime = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.VerifiedTime = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 70:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ClusterVersion", wireType)
@@ -22050,6 +22072,16 @@ func (m *NodeReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 53:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VerifiedTime", wireType)
+			}
+			m.VerifiedTime = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.VerifiedTime = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 70:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ClusterVersion", wireType)
