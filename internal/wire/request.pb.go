@@ -505,6 +505,8 @@ type Request struct {
 	// A timestamp read ends the hold of this reader, and then holds writes to checked_keys for up to hold_ms.
 	ReaderId uint64 `protobuf:"fixed64,131,opt,name=reader_id,json=readerId,proto3" json:"reader_id,omitempty"`
 	HoldMs   uint32 `protobuf:"varint,132,opt,name=hold_ms,json=holdMs,proto3" json:"hold_ms,omitempty"`
+	// That hold lets the attempts that have locks finish.
+	DrainsLocks bool `protobuf:"varint,133,opt,name=drains_locks,json=drainsLocks,proto3" json:"drains_locks,omitempty"`
 	// OPERATION_DIRECTORY lists only the nodes that its routes name. An earlier build lists all.
 	OmitOtherNodes bool  `protobuf:"varint,171,opt,name=omit_other_nodes,json=omitOtherNodes,proto3" json:"omit_other_nodes,omitempty"`
 	Poll           *Poll `protobuf:"bytes,400,opt,name=poll,proto3" json:"poll,omitempty"`
@@ -885,6 +887,13 @@ func (x *Request) GetHoldMs() uint32 {
 	return 0
 }
 
+func (x *Request) GetDrainsLocks() bool {
+	if x != nil {
+		return x.DrainsLocks
+	}
+	return false
+}
+
 func (x *Request) GetOmitOtherNodes() bool {
 	if x != nil {
 		return x.OmitOtherNodes
@@ -1122,6 +1131,8 @@ type Attempt struct {
 	CommitTimestamp uint64 `protobuf:"fixed64,3,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
 	// A prepare gets CODE_LOCKED instead of waiting, which could deadlock.
 	IsOutOfOrder bool `protobuf:"varint,6,opt,name=is_out_of_order,json=isOutOfOrder,proto3" json:"is_out_of_order,omitempty"`
+	// The attempt has prepared another shard.
+	HasLocks bool `protobuf:"varint,7,opt,name=has_locks,json=hasLocks,proto3" json:"has_locks,omitempty"`
 	// The step whose condition has caused the abort.
 	FailedStep    *uint32 `protobuf:"varint,5,opt,name=failed_step,json=failedStep,proto3,oneof" json:"failed_step,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1182,6 +1193,13 @@ func (x *Attempt) GetCommitTimestamp() uint64 {
 func (x *Attempt) GetIsOutOfOrder() bool {
 	if x != nil {
 		return x.IsOutOfOrder
+	}
+	return false
+}
+
+func (x *Attempt) GetHasLocks() bool {
+	if x != nil {
+		return x.HasLocks
 	}
 	return false
 }
@@ -1694,8 +1712,9 @@ type Response struct {
 	SinceChecksum     uint64 `protobuf:"fixed64,40,opt,name=since_checksum,json=sinceChecksum,proto3" json:"since_checksum,omitempty"`
 	// The index of the first step whose condition failed. version_timestamp is its key's version, or 0 for none.
 	FailedStep uint32 `protobuf:"varint,70,opt,name=failed_step,json=failedStep,proto3" json:"failed_step,omitempty"`
-	// Set if the leader has compared checked_keys. unchanged_indexes then has those in its shard that certainly have no newer version.
-	HasCheckedKeys   bool     `protobuf:"varint,130,opt,name=has_checked_keys,json=hasCheckedKeys,proto3" json:"has_checked_keys,omitempty"`
+	// Set if the leader has compared checked_keys. A client of cluster version 4 requires it.
+	HasCheckedKeys bool `protobuf:"varint,130,opt,name=has_checked_keys,json=hasCheckedKeys,proto3" json:"has_checked_keys,omitempty"`
+	// The checked_keys in the leader's shard that certainly have no newer version.
 	UnchangedIndexes []uint32 `protobuf:"varint,131,rep,packed,name=unchanged_indexes,json=unchangedIndexes,proto3" json:"unchanged_indexes,omitempty"`
 	// A history omits no version above this timestamp. A node of cluster version 3 leaves it unset.
 	CompleteSince  *uint64     `protobuf:"fixed64,72,opt,name=complete_since,json=completeSince,proto3,oneof" json:"complete_since,omitempty"`
@@ -1712,6 +1731,10 @@ type Response struct {
 	ExpiresAt uint64 `protobuf:"fixed64,450,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
 	// The result of a transaction is that of an earlier attempt, and has no items.
 	IsRepeated bool `protobuf:"varint,500,opt,name=is_repeated,json=isRepeated,proto3" json:"is_repeated,omitempty"`
+	// A timestamp read has met write locks of its tenant (T14).
+	HasWriteLocks bool `protobuf:"varint,501,opt,name=has_write_locks,json=hasWriteLocks,proto3" json:"has_write_locks,omitempty"`
+	// CODE_OVERLOADED concerns only the locked keys, and says nothing about the load of the node.
+	IsLockTimeout bool `protobuf:"varint,502,opt,name=is_lock_timeout,json=isLockTimeout,proto3" json:"is_lock_timeout,omitempty"`
 	// Set if the shard's node has held the request for at least its threshold, from cluster version 4 on.
 	Slow          *SlowRequest `protobuf:"bytes,700,opt,name=slow,proto3" json:"slow,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1954,6 +1977,20 @@ func (x *Response) GetExpiresAt() uint64 {
 func (x *Response) GetIsRepeated() bool {
 	if x != nil {
 		return x.IsRepeated
+	}
+	return false
+}
+
+func (x *Response) GetHasWriteLocks() bool {
+	if x != nil {
+		return x.HasWriteLocks
+	}
+	return false
+}
+
+func (x *Response) GetIsLockTimeout() bool {
+	if x != nil {
+		return x.IsLockTimeout
 	}
 	return false
 }
@@ -2296,7 +2333,7 @@ var File_internal_wire_request_proto protoreflect.FileDescriptor
 
 const file_internal_wire_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/request.proto\x12\x16driftproof.internal.v1\x1a\x1dinternal/wire/diagnosis.proto\x1a\x19internal/wire/shard.proto\x1a\x1binternal/wire/version.proto\"\xc1\x11\n" +
+	"\x1binternal/wire/request.proto\x12\x16driftproof.internal.v1\x1a\x1dinternal/wire/diagnosis.proto\x1a\x19internal/wire/shard.proto\x1a\x1binternal/wire/version.proto\"\xe5\x11\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12?\n" +
 	"\toperation\x18\x02 \x01(\x0e2!.driftproof.internal.v1.OperationR\toperation\x12\x19\n" +
@@ -2353,7 +2390,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x0fcontinues_batch\x18\xcc\x02 \x01(\bR\x0econtinuesBatch\x12F\n" +
 	"\fchecked_keys\x18\x82\x01 \x03(\v2\".driftproof.internal.v1.CheckedKeyR\vcheckedKeys\x12\x1c\n" +
 	"\treader_id\x18\x83\x01 \x01(\x06R\breaderId\x12\x18\n" +
-	"\ahold_ms\x18\x84\x01 \x01(\rR\x06holdMs\x12)\n" +
+	"\ahold_ms\x18\x84\x01 \x01(\rR\x06holdMs\x12\"\n" +
+	"\fdrains_locks\x18\x85\x01 \x01(\bR\vdrainsLocks\x12)\n" +
 	"\x10omit_other_nodes\x18\xab\x01 \x01(\bR\x0eomitOtherNodes\x121\n" +
 	"\x04poll\x18\x90\x03 \x01(\v2\x1c.driftproof.internal.v1.PollR\x04poll\x12=\n" +
 	"\bevidence\x18\x91\x03 \x01(\v2 .driftproof.internal.v1.EvidenceR\bevidence\x12,\n" +
@@ -2376,13 +2414,14 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\bAddition\x12\x16\n" +
 	"\x06amount\x18\x01 \x01(\x12R\x06amount\x12\x19\n" +
 	"\x05floor\x18\x02 \x01(\x12H\x00R\x05floor\x88\x01\x01B\b\n" +
-	"\x06_floor\"\xc2\x01\n" +
+	"\x06_floor\"\xdf\x01\n" +
 	"\aAttempt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1f\n" +
 	"\vprimary_key\x18\x02 \x01(\fR\n" +
 	"primaryKey\x12)\n" +
 	"\x10commit_timestamp\x18\x03 \x01(\x06R\x0fcommitTimestamp\x12%\n" +
-	"\x0fis_out_of_order\x18\x06 \x01(\bR\fisOutOfOrder\x12$\n" +
+	"\x0fis_out_of_order\x18\x06 \x01(\bR\fisOutOfOrder\x12\x1b\n" +
+	"\thas_locks\x18\a \x01(\bR\bhasLocks\x12$\n" +
 	"\vfailed_step\x18\x05 \x01(\rH\x00R\n" +
 	"failedStep\x88\x01\x01B\x0e\n" +
 	"\f_failed_step\"=\n" +
@@ -2422,7 +2461,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x05Route\x128\n" +
 	"\x05shard\x18\x01 \x01(\v2\".driftproof.internal.v1.DescriptorR\x05shard\x12$\n" +
 	"\x0eleader_node_id\x18\x02 \x01(\x04R\fleaderNodeId\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\xd5\t\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\xa7\n" +
+	"\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x120\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x1c.driftproof.internal.v1.CodeR\x04code\x12\x18\n" +
@@ -2461,7 +2501,9 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\n" +
 	"expires_at\x18\xc2\x03 \x01(\x06R\texpiresAt\x12 \n" +
 	"\vis_repeated\x18\xf4\x03 \x01(\bR\n" +
-	"isRepeated\x128\n" +
+	"isRepeated\x12'\n" +
+	"\x0fhas_write_locks\x18\xf5\x03 \x01(\bR\rhasWriteLocks\x12'\n" +
+	"\x0fis_lock_timeout\x18\xf6\x03 \x01(\bR\risLockTimeout\x128\n" +
 	"\x04slow\x18\xbc\x05 \x01(\v2#.driftproof.internal.v1.SlowRequestR\x04slowB\x11\n" +
 	"\x0f_complete_since\"K\n" +
 	"\fRequestBatch\x12;\n" +
