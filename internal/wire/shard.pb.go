@@ -374,6 +374,8 @@ type ShardState struct {
 	HasExpiries bool `protobuf:"varint,46,opt,name=has_expiries,json=hasExpiries,proto3" json:"has_expiries,omitempty"`
 	// A rebuild has set the watermark, so nothing is swept and every retry record counts until that rises (S8). From cluster version 5 on.
 	IsWatermarkEarly bool `protobuf:"varint,47,opt,name=is_watermark_early,json=isWatermarkEarly,proto3" json:"is_watermark_early,omitempty"`
+	// This replica has deleted versions that its shard removed after applied_index. It serves nothing until a snapshot replaces it (S12).
+	IsPruned bool `protobuf:"varint,70,opt,name=is_pruned,json=isPruned,proto3" json:"is_pruned,omitempty"`
 	// At most one for each tenant, and only those above the watermark. From cluster version 5 on.
 	RollbackFences []*RollbackFence `protobuf:"bytes,460,rep,name=rollback_fences,json=rollbackFences,proto3" json:"rollback_fences,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -504,6 +506,13 @@ func (x *ShardState) GetHasExpiries() bool {
 func (x *ShardState) GetIsWatermarkEarly() bool {
 	if x != nil {
 		return x.IsWatermarkEarly
+	}
+	return false
+}
+
+func (x *ShardState) GetIsPruned() bool {
+	if x != nil {
+		return x.IsPruned
 	}
 	return false
 }
@@ -1760,7 +1769,7 @@ const file_internal_wire_shard_proto_rawDesc = "" +
 	"\tstart_key\x18\x03 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x04 \x01(\fR\x06endKey\x12;\n" +
 	"\breplicas\x18\x05 \x03(\v2\x1f.driftproof.internal.v1.ReplicaR\breplicas\x12&\n" +
-	"\x0fnext_replica_id\x18\x06 \x01(\x04R\rnextReplicaId\"\xf8\x05\n" +
+	"\x0fnext_replica_id\x18\x06 \x01(\x04R\rnextReplicaId\"\x95\x06\n" +
 	"\n" +
 	"ShardState\x128\n" +
 	"\x05shard\x18\x01 \x01(\v2\".driftproof.internal.v1.DescriptorR\x05shard\x12#\n" +
@@ -1778,7 +1787,8 @@ const file_internal_wire_shard_proto_rawDesc = "" +
 	"\x12safe_point_version\x18\x14 \x01(\x04R\x10safePointVersion\x12D\n" +
 	"\flarge_groups\x18- \x03(\v2!.driftproof.internal.v1.GroupSizeR\vlargeGroups\x12!\n" +
 	"\fhas_expiries\x18. \x01(\bR\vhasExpiries\x12,\n" +
-	"\x12is_watermark_early\x18/ \x01(\bR\x10isWatermarkEarly\x12O\n" +
+	"\x12is_watermark_early\x18/ \x01(\bR\x10isWatermarkEarly\x12\x1b\n" +
+	"\tis_pruned\x18F \x01(\bR\bisPruned\x12O\n" +
 	"\x0frollback_fences\x18\xcc\x03 \x03(\v2%.driftproof.internal.v1.RollbackFenceR\x0erollbackFencesJ\x04\b\x05\x10\x06J\x04\b\v\x10\f\"J\n" +
 	"\rRollbackFence\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x1c\n" +

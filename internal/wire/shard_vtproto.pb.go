@@ -92,6 +92,7 @@ func (m *ShardState) CloneVT() *ShardState {
 	r.SafePointVersion = m.SafePointVersion
 	r.HasExpiries = m.HasExpiries
 	r.IsWatermarkEarly = m.IsWatermarkEarly
+	r.IsPruned = m.IsPruned
 	if rhs := m.Splits; rhs != nil {
 		tmpContainer := make([]*EntryID, len(rhs))
 		for k, v := range rhs {
@@ -770,6 +771,18 @@ func (m *ShardState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xe2
 		}
+	}
+	if m.IsPruned {
+		i--
+		if m.IsPruned {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.IsWatermarkEarly {
 		i--
@@ -2134,6 +2147,9 @@ func (m *ShardState) SizeVT() (n int) {
 	if m.IsWatermarkEarly {
 		n += 3
 	}
+	if m.IsPruned {
+		n += 3
+	}
 	if len(m.RollbackFences) > 0 {
 		for _, e := range m.RollbackFences {
 			l = e.SizeVT()
@@ -3290,6 +3306,26 @@ func (m *ShardState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsWatermarkEarly = bool(v != 0)
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPruned", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPruned = bool(v != 0)
 		case 460:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RollbackFences", wireType)
@@ -6637,6 +6673,26 @@ func (m *ShardState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsWatermarkEarly = bool(v != 0)
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPruned", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPruned = bool(v != 0)
 		case 460:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RollbackFences", wireType)

@@ -16,6 +16,8 @@ func (r *Replica) Submit(call *Call) {
 	switch {
 	case !r.holdsKey(call):
 		r.host.Redirect(call)
+	case r.state.IsPruned:
+		r.parkOrRedirect(call)
 		// safeguard: R3-follower-read
 	case isReplicaRead(call.Request) && r.Member.IsConfirmed():
 		r.submitReplicaRead(call)
