@@ -612,10 +612,10 @@ type NoSpace struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// How long the leader should pause the sender, in nanoseconds.
 	RetryDelay int64 `protobuf:"varint,1,opt,name=retry_delay,json=retryDelay,proto3" json:"retry_delay,omitempty"`
-	// The sender asks to be removed from the shard, which frees its replica's space.
-	RequestsRemoval bool `protobuf:"varint,2,opt,name=requests_removal,json=requestsRemoval,proto3" json:"requests_removal,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The sender knew that the majority needs it, so that does not end the pause. From cluster version 5 on.
+	IsNeeded      bool `protobuf:"varint,3,opt,name=is_needed,json=isNeeded,proto3" json:"is_needed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NoSpace) Reset() {
@@ -655,11 +655,137 @@ func (x *NoSpace) GetRetryDelay() int64 {
 	return 0
 }
 
-func (x *NoSpace) GetRequestsRemoval() bool {
+func (x *NoSpace) GetIsNeeded() bool {
 	if x != nil {
-		return x.RequestsRemoval
+		return x.IsNeeded
 	}
 	return false
+}
+
+// VersionRequest asks a node which versions its replica of key has, from cluster version 5 on (S12).
+type VersionRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A key with its tenant's prefix, at which the page starts.
+	Key []byte `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// If set, the end of an earlier page. The page starts there if that is higher.
+	Cursor        []byte `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VersionRequest) Reset() {
+	*x = VersionRequest{}
+	mi := &file_internal_wire_consensus_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VersionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VersionRequest) ProtoMessage() {}
+
+func (x *VersionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_consensus_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VersionRequest.ProtoReflect.Descriptor instead.
+func (*VersionRequest) Descriptor() ([]byte, []int) {
+	return file_internal_wire_consensus_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *VersionRequest) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *VersionRequest) GetCursor() []byte {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+// VersionPage lists the versions in a range of the engine's keys, without their values.
+type VersionPage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From the same view as the versions.
+	State *ShardState `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
+	Start []byte      `protobuf:"bytes,2,opt,name=start,proto3" json:"start,omitempty"`
+	End   []byte      `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
+	// Each is a key and a timestamp in the engine's encoding, in ascending order.
+	Versions      [][]byte `protobuf:"bytes,4,rep,name=versions,proto3" json:"versions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VersionPage) Reset() {
+	*x = VersionPage{}
+	mi := &file_internal_wire_consensus_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VersionPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VersionPage) ProtoMessage() {}
+
+func (x *VersionPage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_consensus_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VersionPage.ProtoReflect.Descriptor instead.
+func (*VersionPage) Descriptor() ([]byte, []int) {
+	return file_internal_wire_consensus_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *VersionPage) GetState() *ShardState {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
+func (x *VersionPage) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *VersionPage) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *VersionPage) GetVersions() [][]byte {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
 }
 
 // RecoveryQuery asks what the sender may have forgotten (R2).
@@ -674,7 +800,7 @@ type RecoveryQuery struct {
 
 func (x *RecoveryQuery) Reset() {
 	*x = RecoveryQuery{}
-	mi := &file_internal_wire_consensus_proto_msgTypes[10]
+	mi := &file_internal_wire_consensus_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -686,7 +812,7 @@ func (x *RecoveryQuery) String() string {
 func (*RecoveryQuery) ProtoMessage() {}
 
 func (x *RecoveryQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_consensus_proto_msgTypes[10]
+	mi := &file_internal_wire_consensus_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -699,7 +825,7 @@ func (x *RecoveryQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryQuery.ProtoReflect.Descriptor instead.
 func (*RecoveryQuery) Descriptor() ([]byte, []int) {
-	return file_internal_wire_consensus_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_consensus_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RecoveryQuery) GetBootId() uint64 {
@@ -740,7 +866,7 @@ type RecoveryAnswer struct {
 
 func (x *RecoveryAnswer) Reset() {
 	*x = RecoveryAnswer{}
-	mi := &file_internal_wire_consensus_proto_msgTypes[11]
+	mi := &file_internal_wire_consensus_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -752,7 +878,7 @@ func (x *RecoveryAnswer) String() string {
 func (*RecoveryAnswer) ProtoMessage() {}
 
 func (x *RecoveryAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_consensus_proto_msgTypes[11]
+	mi := &file_internal_wire_consensus_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -765,7 +891,7 @@ func (x *RecoveryAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryAnswer.ProtoReflect.Descriptor instead.
 func (*RecoveryAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_consensus_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_consensus_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RecoveryAnswer) GetQuery() *RecoveryQuery {
@@ -841,7 +967,7 @@ type RolledBack struct {
 
 func (x *RolledBack) Reset() {
 	*x = RolledBack{}
-	mi := &file_internal_wire_consensus_proto_msgTypes[12]
+	mi := &file_internal_wire_consensus_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -853,7 +979,7 @@ func (x *RolledBack) String() string {
 func (*RolledBack) ProtoMessage() {}
 
 func (x *RolledBack) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_consensus_proto_msgTypes[12]
+	mi := &file_internal_wire_consensus_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -866,7 +992,7 @@ func (x *RolledBack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RolledBack.ProtoReflect.Descriptor instead.
 func (*RolledBack) Descriptor() ([]byte, []int) {
-	return file_internal_wire_consensus_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_consensus_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RolledBack) GetBootId() uint64 {
@@ -886,7 +1012,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_internal_wire_consensus_proto_msgTypes[13]
+	mi := &file_internal_wire_consensus_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -898,7 +1024,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_consensus_proto_msgTypes[13]
+	mi := &file_internal_wire_consensus_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -911,7 +1037,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_internal_wire_consensus_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_consensus_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Probe) GetNumber() uint64 {
@@ -932,7 +1058,7 @@ type ProbeAnswer struct {
 
 func (x *ProbeAnswer) Reset() {
 	*x = ProbeAnswer{}
-	mi := &file_internal_wire_consensus_proto_msgTypes[14]
+	mi := &file_internal_wire_consensus_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -944,7 +1070,7 @@ func (x *ProbeAnswer) String() string {
 func (*ProbeAnswer) ProtoMessage() {}
 
 func (x *ProbeAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_consensus_proto_msgTypes[14]
+	mi := &file_internal_wire_consensus_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -957,7 +1083,7 @@ func (x *ProbeAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeAnswer.ProtoReflect.Descriptor instead.
 func (*ProbeAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_consensus_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_consensus_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ProbeAnswer) GetNumber() uint64 {
@@ -1024,11 +1150,19 @@ const file_internal_wire_consensus_proto_rawDesc = "" +
 	"senderTerm\x125\n" +
 	"\x05entry\x18\x02 \x01(\v2\x1f.driftproof.internal.v1.EntryIDR\x05entry\"\t\n" +
 	"\aRemoved\"\x11\n" +
-	"\x0fSnapshotRequest\"U\n" +
+	"\x0fSnapshotRequest\"M\n" +
 	"\aNoSpace\x12\x1f\n" +
 	"\vretry_delay\x18\x01 \x01(\x03R\n" +
-	"retryDelay\x12)\n" +
-	"\x10requests_removal\x18\x02 \x01(\bR\x0frequestsRemoval\"F\n" +
+	"retryDelay\x12\x1b\n" +
+	"\tis_needed\x18\x03 \x01(\bR\bisNeededJ\x04\b\x02\x10\x03\":\n" +
+	"\x0eVersionRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"\x8b\x01\n" +
+	"\vVersionPage\x128\n" +
+	"\x05state\x18\x01 \x01(\v2\".driftproof.internal.v1.ShardStateR\x05state\x12\x14\n" +
+	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x03 \x01(\fR\x03end\x12\x1a\n" +
+	"\bversions\x18\x04 \x03(\fR\bversions\"F\n" +
 	"\rRecoveryQuery\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x1c\n" +
 	"\tmonotonic\x18\x02 \x01(\x03R\tmonotonic\"\x88\x03\n" +
@@ -1064,7 +1198,7 @@ func file_internal_wire_consensus_proto_rawDescGZIP() []byte {
 	return file_internal_wire_consensus_proto_rawDescData
 }
 
-var file_internal_wire_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_wire_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_wire_consensus_proto_goTypes = []any{
 	(*ReplicaMessage)(nil),  // 0: driftproof.internal.v1.ReplicaMessage
 	(*Vote)(nil),            // 1: driftproof.internal.v1.Vote
@@ -1076,13 +1210,16 @@ var file_internal_wire_consensus_proto_goTypes = []any{
 	(*Removed)(nil),         // 7: driftproof.internal.v1.Removed
 	(*SnapshotRequest)(nil), // 8: driftproof.internal.v1.SnapshotRequest
 	(*NoSpace)(nil),         // 9: driftproof.internal.v1.NoSpace
-	(*RecoveryQuery)(nil),   // 10: driftproof.internal.v1.RecoveryQuery
-	(*RecoveryAnswer)(nil),  // 11: driftproof.internal.v1.RecoveryAnswer
-	(*RolledBack)(nil),      // 12: driftproof.internal.v1.RolledBack
-	(*Probe)(nil),           // 13: driftproof.internal.v1.Probe
-	(*ProbeAnswer)(nil),     // 14: driftproof.internal.v1.ProbeAnswer
-	(*EntryID)(nil),         // 15: driftproof.internal.v1.EntryID
-	(*Descriptor)(nil),      // 16: driftproof.internal.v1.Descriptor
+	(*VersionRequest)(nil),  // 10: driftproof.internal.v1.VersionRequest
+	(*VersionPage)(nil),     // 11: driftproof.internal.v1.VersionPage
+	(*RecoveryQuery)(nil),   // 12: driftproof.internal.v1.RecoveryQuery
+	(*RecoveryAnswer)(nil),  // 13: driftproof.internal.v1.RecoveryAnswer
+	(*RolledBack)(nil),      // 14: driftproof.internal.v1.RolledBack
+	(*Probe)(nil),           // 15: driftproof.internal.v1.Probe
+	(*ProbeAnswer)(nil),     // 16: driftproof.internal.v1.ProbeAnswer
+	(*EntryID)(nil),         // 17: driftproof.internal.v1.EntryID
+	(*ShardState)(nil),      // 18: driftproof.internal.v1.ShardState
+	(*Descriptor)(nil),      // 19: driftproof.internal.v1.Descriptor
 }
 var file_internal_wire_consensus_proto_depIdxs = []int32{
 	1,  // 0: driftproof.internal.v1.ReplicaMessage.vote:type_name -> driftproof.internal.v1.Vote
@@ -1093,21 +1230,22 @@ var file_internal_wire_consensus_proto_depIdxs = []int32{
 	6,  // 5: driftproof.internal.v1.ReplicaMessage.committed:type_name -> driftproof.internal.v1.Committed
 	7,  // 6: driftproof.internal.v1.ReplicaMessage.removed:type_name -> driftproof.internal.v1.Removed
 	8,  // 7: driftproof.internal.v1.ReplicaMessage.snapshot_request:type_name -> driftproof.internal.v1.SnapshotRequest
-	10, // 8: driftproof.internal.v1.ReplicaMessage.recovery_query:type_name -> driftproof.internal.v1.RecoveryQuery
-	11, // 9: driftproof.internal.v1.ReplicaMessage.recovery_answer:type_name -> driftproof.internal.v1.RecoveryAnswer
-	12, // 10: driftproof.internal.v1.ReplicaMessage.rolled_back:type_name -> driftproof.internal.v1.RolledBack
+	12, // 8: driftproof.internal.v1.ReplicaMessage.recovery_query:type_name -> driftproof.internal.v1.RecoveryQuery
+	13, // 9: driftproof.internal.v1.ReplicaMessage.recovery_answer:type_name -> driftproof.internal.v1.RecoveryAnswer
+	14, // 10: driftproof.internal.v1.ReplicaMessage.rolled_back:type_name -> driftproof.internal.v1.RolledBack
 	9,  // 11: driftproof.internal.v1.ReplicaMessage.no_space:type_name -> driftproof.internal.v1.NoSpace
-	13, // 12: driftproof.internal.v1.ReplicaMessage.probe:type_name -> driftproof.internal.v1.Probe
-	14, // 13: driftproof.internal.v1.ReplicaMessage.probe_answer:type_name -> driftproof.internal.v1.ProbeAnswer
-	15, // 14: driftproof.internal.v1.Committed.entry:type_name -> driftproof.internal.v1.EntryID
-	10, // 15: driftproof.internal.v1.RecoveryAnswer.query:type_name -> driftproof.internal.v1.RecoveryQuery
-	15, // 16: driftproof.internal.v1.RecoveryAnswer.last_entry:type_name -> driftproof.internal.v1.EntryID
-	16, // 17: driftproof.internal.v1.RecoveryAnswer.shard:type_name -> driftproof.internal.v1.Descriptor
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	15, // 12: driftproof.internal.v1.ReplicaMessage.probe:type_name -> driftproof.internal.v1.Probe
+	16, // 13: driftproof.internal.v1.ReplicaMessage.probe_answer:type_name -> driftproof.internal.v1.ProbeAnswer
+	17, // 14: driftproof.internal.v1.Committed.entry:type_name -> driftproof.internal.v1.EntryID
+	18, // 15: driftproof.internal.v1.VersionPage.state:type_name -> driftproof.internal.v1.ShardState
+	12, // 16: driftproof.internal.v1.RecoveryAnswer.query:type_name -> driftproof.internal.v1.RecoveryQuery
+	17, // 17: driftproof.internal.v1.RecoveryAnswer.last_entry:type_name -> driftproof.internal.v1.EntryID
+	19, // 18: driftproof.internal.v1.RecoveryAnswer.shard:type_name -> driftproof.internal.v1.Descriptor
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_consensus_proto_init() }
@@ -1122,7 +1260,7 @@ func file_internal_wire_consensus_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_consensus_proto_rawDesc), len(file_internal_wire_consensus_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -235,7 +235,9 @@ type ReplicaProgress struct {
 	// The node keeps these keys without a replica. shard is the former replica's descriptor, with their span.
 	IsOrphaned bool `protobuf:"varint,7,opt,name=is_orphaned,json=isOrphaned,proto3" json:"is_orphaned,omitempty"`
 	// The timestamp of the oldest write lock, or 0 for none.
-	LockedAt      uint64 `protobuf:"fixed64,8,opt,name=locked_at,json=lockedAt,proto3" json:"locked_at,omitempty"`
+	LockedAt uint64 `protobuf:"fixed64,8,opt,name=locked_at,json=lockedAt,proto3" json:"locked_at,omitempty"`
+	// ShardState.is_pruned.
+	IsPruned      bool `protobuf:"varint,9,opt,name=is_pruned,json=isPruned,proto3" json:"is_pruned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -324,6 +326,13 @@ func (x *ReplicaProgress) GetLockedAt() uint64 {
 		return x.LockedAt
 	}
 	return 0
+}
+
+func (x *ReplicaProgress) GetIsPruned() bool {
+	if x != nil {
+		return x.IsPruned
+	}
+	return false
 }
 
 // OrphanedSpans is an engine's record of the keys that belong to none of its replicas.
@@ -910,7 +919,7 @@ const file_internal_wire_rebuild_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\v2\".driftproof.internal.v1.DescriptorR\x05shard\x12C\n" +
 	"\bsurvivor\x18\x02 \x01(\v2'.driftproof.internal.v1.ReplicaProgressR\bsurvivor\x12!\n" +
 	"\ftenant_names\x18\x03 \x03(\tR\vtenantNames\x125\n" +
-	"\x06fences\x18\x04 \x03(\v2\x1d.driftproof.internal.v1.FenceR\x06fences\"\xf8\x02\n" +
+	"\x06fences\x18\x04 \x03(\v2\x1d.driftproof.internal.v1.FenceR\x06fences\"\x95\x03\n" +
 	"\x0fReplicaProgress\x128\n" +
 	"\x05shard\x18\x01 \x01(\v2\".driftproof.internal.v1.DescriptorR\x05shard\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12>\n" +
@@ -922,7 +931,8 @@ const file_internal_wire_rebuild_proto_rawDesc = "" +
 	"\flogged_shard\x18\x06 \x01(\v2\".driftproof.internal.v1.DescriptorR\vloggedShard\x12\x1f\n" +
 	"\vis_orphaned\x18\a \x01(\bR\n" +
 	"isOrphaned\x12\x1b\n" +
-	"\tlocked_at\x18\b \x01(\x06R\blockedAt\"N\n" +
+	"\tlocked_at\x18\b \x01(\x06R\blockedAt\x12\x1b\n" +
+	"\tis_pruned\x18\t \x01(\bR\bisPruned\"N\n" +
 	"\rOrphanedSpans\x12=\n" +
 	"\x05spans\x18\x01 \x03(\v2'.driftproof.internal.v1.ReplicaProgressR\x05spans\"\x8b\x03\n" +
 	"\x10ReplicaInventory\x12C\n" +

@@ -116,6 +116,7 @@ func (m *ReplicaProgress) CloneVT() *ReplicaProgress {
 	r.LoggedShard = m.LoggedShard.CloneVT()
 	r.IsOrphaned = m.IsOrphaned
 	r.LockedAt = m.LockedAt
+	r.IsPruned = m.IsPruned
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -591,6 +592,16 @@ func (m *ReplicaProgress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsPruned {
+		i--
+		if m.IsPruned {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.LockedAt != 0 {
 		i -= 8
@@ -1348,6 +1359,9 @@ func (m *ReplicaProgress) SizeVT() (n int) {
 	}
 	if m.LockedAt != 0 {
 		n += 9
+	}
+	if m.IsPruned {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2295,6 +2309,26 @@ func (m *ReplicaProgress) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LockedAt = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPruned", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPruned = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4421,6 +4455,26 @@ func (m *ReplicaProgress) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.LockedAt = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPruned", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPruned = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

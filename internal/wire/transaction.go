@@ -173,6 +173,9 @@ func SelectRecords(records []*TransactionRecord, span keyspace.Span) (selected [
 
 // GetCompleteUntil returns the timestamp up to which the replica, which may be nil, has every write. A lock's decision may be lost.
 func (p *ReplicaProgress) GetCompleteUntil() uint64 {
+	if p.GetIsPruned() {
+		return 0
+	}
 	if p.GetLockedAt() != 0 {
 		return p.LockedAt - 1
 	}

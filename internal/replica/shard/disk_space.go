@@ -71,19 +71,3 @@ func (r *Replica) delayWrite(call *Call, code wire.Code) bool {
 	}
 	return true
 }
-
-// RemoveFullVoter starts the removal of a voter that has asked for it, if this replica leads and the others have a majority with space.
-// The voter repeats its request, so the outcome is not reported.
-func (r *Replica) RemoveFullVoter(id keyspace.ReplicaID) {
-	shard, start := r.state.Shard, r.view.Span.Start
-	if member := shard.FindByID(id); r.leader.isServing() && member.IsVoter() && shard.IsStable() && r.Member.HasQuorumWithSpace(id) {
-		r.config.Logger.Warn("removing a replica from a node without space for it", "shard", shard.ShardId, "from_node", member.NodeId)
-		r.leader.writes = append(r.leader.writes, &Call{
-			Request: &wire.Request{
-				Operation: wire.Operation_OPERATION_CHANGE_REPLICAS, ShardId: shard.ShardId, Generation: shard.Generation, RemoveNodeId: member.NodeId,
-				TenantId: uint64(start.Tenant()), Key: start.UserKey(),
-			},
-			Deadline: r.now() + parkTimeout, Respond: func(*Call, *wire.Response) {},
-		})
-	}
-}

@@ -43,8 +43,19 @@ type peerBacklogs struct {
 	// queue has the keys of waiting, oldest first.
 	queue   []keyspace.ShardID
 	waiting map[keyspace.ShardID]backlog
-	// pausedUntil has the shards that the peer has refused for lack of space.
-	pausedUntil map[keyspace.ShardID]time.Duration
+	// pauses has the shards that the peer has refused for lack of space.
+	pauses map[keyspace.ShardID]followerPause
+}
+
+// followerPause follows a refusal. wasFull and wasNeeded describe the follower at that time.
+type followerPause struct {
+	until              time.Duration
+	wasFull, wasNeeded bool
+}
+
+// isActive is false once the follower may accept what it has refused: it is no longer full, or has become needed.
+func (p followerPause) isActive(now time.Duration, isFull bool, isNeeded func() bool) bool {
+	return now < p.until && (!p.wasFull || (isFull && (p.wasNeeded || !isNeeded())))
 }
 
 // backlog is the entries up to lastIndex that response would make a leader send.
@@ -67,7 +78,7 @@ func (s *backlogScheduler) admitResponse(slot *slot, received envelope, conditio
 		return true
 	}
 	// The leader's next heartbeat causes another response.
-	if conditions.Peers.GetPeer(received.node).DiskFull && s.isPaused(received.node, slot.id, now) && !member.NeedsFullVoter() {
+	if s.getPause(received.node, slot.id).isActive(now, conditions.Peers.GetPeer(received.node).DiskFull, member.NeedsFullVoter) {
 		return false
 	}
 	lastIndex, _ := slot.log.LastIndex()
@@ -101,7 +112,7 @@ func (s *backlogScheduler) lockPeer(node keyspace.NodeID) *peerBacklogs {
 	s.mutex.Lock()
 	if s.peers[node] == nil {
 		s.peers[node] = &peerBacklogs{
-			grants: map[keyspace.ShardID]backlog{}, waiting: map[keyspace.ShardID]backlog{}, pausedUntil: map[keyspace.ShardID]time.Duration{},
+			grants: map[keyspace.ShardID]backlog{}, waiting: map[keyspace.ShardID]backlog{}, pauses: map[keyspace.ShardID]followerPause{},
 		}
 	}
 	return s.peers[node]
@@ -159,17 +170,17 @@ func (s *backlogScheduler) recordAcknowledgement(node keyspace.NodeID, id keyspa
 }
 
 // pauseFollower also frees the grant of a backlog that does not fit on the node's disk, since those of other shards may free that disk.
-func (s *backlogScheduler) pauseFollower(node keyspace.NodeID, id keyspace.ShardID, delay, now time.Duration) {
+func (s *backlogScheduler) pauseFollower(node keyspace.NodeID, id keyspace.ShardID, pause followerPause, now time.Duration) {
 	peer := s.lockPeer(node)
 	defer s.mutex.Unlock()
-	peer.pausedUntil[id] = now + delay
+	peer.pauses[id] = pause
 	s.endGrant(peer, id, now)
 }
 
-func (s *backlogScheduler) isPaused(node keyspace.NodeID, id keyspace.ShardID, now time.Duration) bool {
+func (s *backlogScheduler) getPause(node keyspace.NodeID, id keyspace.ShardID) followerPause {
 	peer := s.lockPeer(node)
 	defer s.mutex.Unlock()
-	return now < peer.pausedUntil[id]
+	return peer.pauses[id]
 }
 
 // removeExpired visits the grants in a fixed order, which the simulator needs.
@@ -178,7 +189,7 @@ func (s *backlogScheduler) removeExpired(now time.Duration) {
 	defer s.mutex.Unlock()
 	for _, node := range slices.Sorted(maps.Keys(s.peers)) {
 		peer := s.peers[node]
-		maps.DeleteFunc(peer.pausedUntil, func(_ keyspace.ShardID, until time.Duration) bool { return until <= now })
+		maps.DeleteFunc(peer.pauses, func(_ keyspace.ShardID, pause followerPause) bool { return pause.until <= now })
 		for _, id := range slices.Sorted(maps.Keys(peer.grants)) {
 			if peer.grants[id].expiresAt <= now {
 				s.endGrant(peer, id, now)

@@ -52,8 +52,8 @@ func TestBacklogThatDoesNotFitReleasesItsGrant(t *testing.T) {
 	for shard := range keyspace.ShardID(3) {
 		f.requestBacklog(2, shard)
 	}
-	f.pauseFollower(2, 1, time.Second, 0)
+	f.pauseFollower(2, 1, followerPause{until: time.Second}, 0)
 	require.Equal(t, []keyspace.ShardID{2}, f.resumed)
-	require.True(t, f.isPaused(2, 1, time.Second-1))
-	require.False(t, f.isPaused(2, 1, time.Second))
+	require.True(t, f.getPause(2, 1).isActive(time.Second-1, false, nil))
+	require.False(t, f.getPause(2, 1).isActive(time.Second, false, nil))
 }

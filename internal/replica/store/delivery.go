@@ -57,19 +57,16 @@ func (w *worker) deliver(received envelope) {
 func (w *worker) controlFlow(slot *slot, received envelope) bool {
 	s, message := w.store, received.message
 	if refusal := message.Control.GetNoSpace(); refusal != nil {
-		s.backlogs.pauseFollower(received.node, slot.id, time.Duration(refusal.RetryDelay), w.conditions.Now.Monotonic)
-		if refusal.RequestsRemoval {
-			slot.replica.RemoveFullVoter(message.From())
-			w.activate(slot)
-		}
+		now, isFull := w.conditions.Now.Monotonic, w.conditions.Peers.GetPeer(received.node).DiskFull
+		s.backlogs.pauseFollower(received.node, slot.id, followerPause{until: now + time.Duration(refusal.RetryDelay), wasFull: isFull, wasNeeded: refusal.IsNeeded}, now)
 		return false
 	}
 	if len(message.Raft.GetEntries()) == 0 {
 		return s.backlogs.admitResponse(slot, received, &w.conditions)
 	}
-	isAdmitted, refusal := s.spaceGuard.admitAppend(slot, received)
-	if refusal != nil {
-		w.SendMessage(received.node, slot.id, message.MakeReply(refusal))
+	isAdmitted, replies := s.spaceGuard.admitAppend(slot, received)
+	for _, reply := range replies {
+		w.SendMessage(received.node, slot.id, message.MakeReply(reply))
 	}
 	return isAdmitted
 }

@@ -30,6 +30,8 @@ const (
 	frameClock
 	// frameReplication holds a wire.ReplicationRequest. It is the payload of a call.
 	frameReplication
+	// frameVersions holds a wire.VersionRequest. It is the payload of a call.
+	frameVersions
 )
 
 // envelope is a message with its shard and the other node.

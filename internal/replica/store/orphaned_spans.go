@@ -64,7 +64,7 @@ func (s *Store) describeOrphanedSpan(slot *slot, span keyspace.Span) []*wire.Rep
 	descriptor := state.Shard.CloneVT()
 	descriptor.StartKey, descriptor.EndKey = span.Start, span.End
 	return []*wire.ReplicaProgress{{
-		Shard: descriptor, NodeId: uint64(s.config.Node), AppliedTimestamp: state.AppliedTimestamp, IsOrphaned: true,
+		Shard: descriptor, NodeId: uint64(s.config.Node), AppliedTimestamp: state.AppliedTimestamp, IsOrphaned: true, IsPruned: state.IsPruned,
 		LastEntry: &wire.EntryID{Index: state.AppliedIndex, Term: state.AppliedTerm}, LockedAt: slot.replica.FindOldestWriteLock(),
 	}}
 }

@@ -69,7 +69,7 @@ func (s *Store) describeProgress(slot *slot) *wire.ReplicaProgress {
 	state := slot.replica.State()
 	progress := &wire.ReplicaProgress{
 		Shard: state.Shard, NodeId: uint64(s.config.Node), AppliedTimestamp: state.AppliedTimestamp, LastEntry: &wire.EntryID{Index: state.AppliedIndex, Term: state.AppliedTerm},
-		LockedAt: slot.replica.FindOldestWriteLock(),
+		LockedAt: slot.replica.FindOldestWriteLock(), IsPruned: state.IsPruned,
 	}
 	last, followsUnprovenSplit := progress.LastEntry, false
 	for last.Index < consensus.GetLastEntry(slot.log).Index {

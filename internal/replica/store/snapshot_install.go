@@ -41,7 +41,7 @@ func (r *snapshotReceiver) installSnapshot(from keyspace.NodeID, boot lease.Boot
 			return err
 		}
 		s.counters.snapshotsInstalled.Add(1)
-		s.spaceGuard.removeEndedShortages(state.Shard.ID())
+		s.spaceGuard.removeEndedShortages(state.Shard.ID(), s.ReadMonotonic())
 	}
 	w.post(input{action: func() {
 		if plan.slot != nil {

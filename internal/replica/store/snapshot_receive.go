@@ -93,12 +93,15 @@ func (r *snapshotReceiver) abort(matches func(*transfer) bool) (remainingCount i
 
 func (r *snapshotReceiver) abortAll() { r.abort(func(*transfer) bool { return true }) }
 
-// HandleCall takes a replication request or one part of a snapshot from a peer's Call.
+// HandleCall takes a replication request, a version request or one part of a snapshot from a peer's Call.
 func (s *Store) HandleCall(ctx context.Context, from keyspace.NodeID, payload []byte) ([]byte, error) {
 	reader := frameReader{remaining: payload}
 	kind, origin := reader.readHeader()
 	if reader.err == nil && kind == frameReplication {
 		return s.answerReplicationRequest(ctx, reader.remaining)
+	}
+	if reader.err == nil && kind == frameVersions {
+		return s.answerVersionRequest(reader.remaining)
 	}
 	var part wire.SnapshotPart
 	if err := errors.Join(reader.err, part.UnmarshalVTUnsafe(reader.remaining)); err != nil || kind != frameSnapshot {
@@ -163,7 +166,7 @@ func (r *snapshotReceiver) beginTransfer(from keyspace.NodeID, id uint64, header
 	if member := descriptor.FindByNode(s.config.Node); member == nil || member.ReplicaId != header.ToReplicaId {
 		return fmt.Errorf("the snapshot's descriptor does not put replica %d on node %d", header.ToReplicaId, s.config.Node)
 	}
-	wasRefused, isDelayed := s.spaceGuard.getShortage(descriptor.ID())
+	wasRefused, isDelayed := s.spaceGuard.getShortage(header)
 	if isDelayed || !s.spaceGuard.admitSnapshot(from, header, 0) {
 		return fmt.Errorf("node %d cannot receive shard %d: %w", s.config.Node, descriptor.ShardId, diskspace.ErrNoSpace)
 	}

@@ -59,7 +59,7 @@ func (d *snapshotSender) sendSnapshot(from *shard.Replica, to *wire.Replica, isN
 	}
 	defer func() { err = errors.Join(err, export.Close()) }()
 	state := export.Shard.State
-	if state.Shard.FindByID(to.ID()) == nil {
+	if state.Shard.FindByID(to.ID()) == nil || state.IsPruned {
 		return errSnapshotObsolete
 	}
 	// The replica learned of every exported commit in its present term or an earlier one.

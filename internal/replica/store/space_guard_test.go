@@ -16,7 +16,7 @@ import (
 )
 
 // The deletes that would free the follower's disk come after the puts in its backlog.
-func TestFullFollowerRequestsASnapshotOrItsRemoval(t *testing.T) {
+func TestFullFollowerRequestsASnapshot(t *testing.T) {
 	for _, version := range []clusterversion.Version{clusterversion.Fenced, clusterversion.Extended} {
 		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
 			fileSystem, hasRequested := vfs.NewMem(), false
@@ -26,9 +26,9 @@ func TestFullFollowerRequestsASnapshotOrItsRemoval(t *testing.T) {
 				f.openStore()
 				f.advanceTime()
 				f.setAvailableBytes(fileSystem, testReserveBytes/2)
-				for deadline := f.Read().Monotonic + 8*removalDelay; !hasRequested && f.Read().Monotonic < deadline; f.advanceTime() {
+				for deadline := f.Read().Monotonic + 8*snapshotRequestDelay; !hasRequested && f.Read().Monotonic < deadline; f.advanceTime() {
 					hasRequested = slices.ContainsFunc(f.deliverCommittedEntry(wire.MutationKind_MUTATION_KIND_PUT, nil), func(control *wire.ReplicaMessage) bool {
-						return control.SnapshotRequest != nil || control.GetNoSpace().GetRequestsRemoval()
+						return control.SnapshotRequest != nil
 					})
 				}
 			})

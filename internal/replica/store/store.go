@@ -134,6 +134,7 @@ type Store struct {
 	receiver      snapshotReceiver
 	backlogs      backlogScheduler
 	spaceGuard    spaceGuard
+	pruner        *pruner
 	scheduler     *admission.Scheduler[*shard.Call]
 	rateLimiter   rateLimiter
 	writeLoad     writeLoad
@@ -187,7 +188,8 @@ func Open(config Config) (*Store, error) {
 	}
 	s.reads = newReadExecutor(s)
 	s.sender, s.receiver.store = snapshotSender{store: s, pool: task.NewPool(s.tasks, maxSnapshotSends)}, s
-	s.spaceGuard = spaceGuard{store: s, shortages: map[keyspace.ShardID]shortage{}}
+	s.spaceGuard.store, s.spaceGuard.shortages = s, map[keyspace.ShardID]shortage{}
+	s.pruner = newPruner(s)
 	s.backlogs = backlogScheduler{
 		capacityBytes: cmp.Or(config.AdmissionBytes, defaultAdmissionBytes) / backlogShareDivisor, peers: map[keyspace.NodeID]*peerBacklogs{},
 		resume: func(response envelope) { s.findWorker(response.shard).resumeFollower(response) },
@@ -237,7 +239,8 @@ func (s *Store) runMaintenance() {
 	s.config.Engine.SamplePendingWork()
 	s.sweeper.scheduleCleaning()
 	s.backlogs.removeExpired(s.ReadMonotonic())
-	s.spaceGuard.removeEndedShortages(0)
+	s.spaceGuard.removeEndedShortages(0, s.ReadMonotonic())
+	s.pruner.schedulePruning()
 	s.truncator.observePeers(s.peers.GetView(), s.ReadMonotonic())
 	if !s.check(s.truncator.scheduleTruncation()) {
 		return

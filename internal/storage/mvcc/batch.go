@@ -40,6 +40,7 @@ type Batch struct {
 	writes         *pebble.Batch
 	backlogUpdates backlogUpdates
 	purged         []keyspace.Span
+	pruned         []*Pruning
 	puts           prefixList
 	fileReferences valuefile.FileReferences
 	// dataBytes counts what Pebble stores of versions, and separatedBytes the values that it does not.
@@ -178,7 +179,7 @@ func (b *Batch) Commit() error {
 		return errors.Join(b.err, b.writes.Close())
 	}
 	commit := b.engine.commit
-	if len(b.purged) > 0 {
+	if len(b.purged)+len(b.pruned) > 0 {
 		commit = b.engine.commitRemoval
 	}
 	if err := commit(b.writes); err != nil {
@@ -186,6 +187,10 @@ func (b *Batch) Commit() error {
 	}
 	for _, span := range b.purged {
 		b.engine.checksums.removeRange(makeSpanRange(tagVersion, span))
+	}
+	for _, plan := range b.pruned {
+		b.engine.reclaimer.addGarbage(plan.span, plan.storedBytes+plan.separatedBytes)
+		b.engine.separated.removedBytes.Add(int64(plan.separatedBytes))
 	}
 	if len(purgedTenants) > 0 {
 		b.engine.reclaimer.addPurgedTenants(purgedTenants)

@@ -75,12 +75,16 @@ func (e *Engine) planStep(shard keyspace.ShardID, span keyspace.Span, holds Hold
 	}
 	s := &Sweep{engine: e, shard: shard, span: cloneSpan(span), holds: holds, backlog: e.backlogs.getOrCreate(shard)}
 	s.remainingScans = slices.Clone(s.backlog.scans)
-	s.maxDeletedBytes = int(min(max(e.compactor.readFreeBytes()/sweepSpaceDivisor, minSweepBytes), maxSweepBytes))
+	s.maxDeletedBytes = e.computeMaxDeletedBytes()
 	if err := e.withIterator(nil, func(view *pebble.Iterator) error { return plan(s, view) }); err != nil {
 		s.Discard()
 		return nil, err
 	}
 	return s, nil
+}
+
+func (e *Engine) computeMaxDeletedBytes() int {
+	return int(min(max(e.compactor.readFreeBytes()/sweepSpaceDivisor, minSweepBytes), maxSweepBytes))
 }
 
 func (s *Sweep) hasCapacity() bool {

@@ -11,8 +11,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftproof/driftproof/internal/base/hlc"
 	"github.com/driftproof/driftproof/internal/kvclient"
 	"github.com/driftproof/driftproof/internal/storage/diskspace"
+	"github.com/driftproof/driftproof/internal/storage/mvcc"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -69,104 +71,114 @@ func TestPutsAreRefusedOnceTheMajorityNeedsAFullNode(t *testing.T) {
 	}
 }
 
-func TestPausedReplicaIsRemovedAndReplaced(t *testing.T) {
-	for _, nodeCount := range []int{3, 4} {
-		t.Run(fmt.Sprint(nodeCount, " nodes"), func(t *testing.T) {
-			runScenario(t, Config{NodeCount: nodeCount, ZoneCount: nodeCount}, func(c *Cluster) {
-				client, tenant, full := createTenantWithKey(c)
-				waitForStoredVersions(c, tenant, "key", 1)
-				full.SetDiskFull(true)
-				require.False(c, putUntil(client, tenant, 10*time.Second, func() bool { return findMember(full, tenant) == nil }))
-				require.True(c, putUntil(client, tenant, 20*time.Second, func() bool {
-					if countStoredVersions(full, tenant, "key") > 0 {
-						return false
-					}
-					require.False(c, findMember(full, tenant).IsVoter(), "a voter has discarded its data")
-					return true
-				}), "the node keeps a replica that cannot catch up")
-				full.SetDiskFull(nodeCount > 3)
-				require.True(c, putUntil(client, tenant, time.Minute, func() bool {
-					descriptor, _ := c.Locate(tenant.ID, "key")
-					return len(descriptor.GetReplicas()) == 3 && descriptor.IsStable()
-				}), "the shard has not regained its third voter")
+func countPrunedReplicas(node *Node) (count int) {
+	if node.IsOpen() {
+		shards, err := node.instance.components.Engine.LoadShards()
+		require.NoError(node.cluster, err)
+		count = len(slices.DeleteFunc(shards, func(stored mvcc.StoredShard) bool { return !stored.State.IsPruned }))
+	}
+	return count
+}
+
+// pruneFollower returns once c.Nodes[2], which is below the floor of replication, has pruned "deleted" and kept "key".
+func pruneFollower(c *Cluster) (client *Client, tenant kvclient.TenantInfo, written hlc.Timestamp, restoreFreeSpace func()) {
+	client, tenant, _ = createTenantWithKey(c)
+	client.MustLead(tenant.ID, "key", c.Nodes[0])
+	written = client.Write(tenant, "deleted", Write{}).Timestamp
+	waitForStoredVersions(c, tenant, "deleted", 1)
+	restoreFreeSpace = reportFreeSpace(c.Nodes[2], 6<<20, 10<<20)
+	client.MustPut(tenant, "missed")
+	require.True(c, client.Write(tenant, "deleted", Write{IsDelete: true}).IsServed())
+	require.True(c, isKeyRemovedWithin(c.Nodes[2], tenant, "deleted", time.Minute))
+	require.Equal(c, 1, countPrunedReplicas(c.Nodes[2]))
+	require.Equal(c, 1, countStoredVersions(c.Nodes[2], tenant, "key"))
+	return client, tenant, written, restoreFreeSpace
+}
+
+func TestShardWithAFullVoterSurvivesAnotherFailure(t *testing.T) {
+	for name, injectFault := range map[string]func(*Node){"kill": (*Node).Kill, "lost disk": func(node *Node) { node.WipeDisk(); node.Start() }} {
+		for failedIndex := range 2 {
+			t.Run(fmt.Sprint(name, " of node ", failedIndex), func(t *testing.T) {
+				runScenario(t, Config{}, func(c *Cluster) {
+					client, tenant, _, restoreFreeSpace := pruneFollower(c)
+					defer restoreFreeSpace()
+					putUntil(client, tenant, 30*time.Second, isNever)
+					injectFault(c.Nodes[failedIndex])
+					require.True(c, isTrueWithin(c, 10*time.Second, func() bool { return client.Get(tenant, "missed", Read{}).IsServed() }))
+					require.True(c, isTrueWithin(c, 10*time.Second, func() bool { return client.Write(tenant, "key", Write{IsDelete: true}).IsServed() }))
+					require.Zero(c, countPrunedReplicas(c.Nodes[2]))
+				})
 			})
-		})
+		}
 	}
 }
 
-func TestFullNodeRemovesNoMoreReplicasThanItMust(t *testing.T) {
-	const shardCount = 4
-	runScenario(t, Config{}, func(c *Cluster) {
-		client, tenant, _ := createTenantWithKey(c)
-		full := c.Nodes[2]
-		writeShards := func(write Write) (replicaCount int) {
-			for index := range shardCount {
-				require.True(c, client.Write(tenant, fmt.Sprint(index, "/key"), write).IsServed())
-				if descriptor, _ := c.Locate(tenant.ID, fmt.Sprint(index, "/key")); descriptor == nil || descriptor.FindByNode(full.id) != nil {
-					replicaCount++
-				}
-			}
-			return replicaCount
-		}
-		for index := range shardCount {
-			client.MustSplit(tenant.ID, fmt.Sprint(index))
-		}
-		writeShards(Write{PaddingBytes: 1 << 20})
+func TestPrunedReplicaAnswersNothingUntilItHasASnapshot(t *testing.T) {
+	runScenario(t, retainingConfig, func(c *Cluster) {
+		client, tenant, written, restoreFreeSpace := pruneFollower(c)
+		pruned := c.Nodes[2]
 		c.Sleep(time.Second)
-		full.FlushEngine()
-		defer reportFreeSpace(full, 1<<20, 2<<20)()
-		writeShards(Write{})
-		c.Sleep(28 * time.Second)
-		require.Equal(c, shardCount-1, writeShards(Write{}))
+		pruned.SetDiskFull(true)
+		restoreFreeSpace()
+		pruned.CutPower(1)
+		pruned.Start()
+		c.Sleep(5 * time.Second)
+		require.Equal(c, 1, countPrunedReplicas(pruned))
+		descriptor, _ := c.Locate(tenant.ID, "key")
+		var code wire.Code
+		pruned.instance.components.Store.Submit([]*wire.Request{{
+			Operation: wire.Operation_OPERATION_CHECKSUM, ShardId: descriptor.ShardId, TenantId: uint64(tenant.ID), At: uint64(written), TimeoutMs: 1000,
+		}}, func(response *wire.Response) { code = response.Code })
+		c.Sleep(time.Second)
+		require.Equal(c, wire.Code_CODE_REDIRECT, code)
+
+		pruned.SetDiskFull(false)
+		require.True(c, isTrueWithin(c, 3*time.Second, func() bool { return countStoredVersions(pruned, tenant, "missed") == 1 }))
+		require.Zero(c, countPrunedReplicas(pruned))
+		client.MustLead(tenant.ID, "key", pruned)
+		client.Scan(tenant, "", "", Read{})
 	})
 }
 
-func TestPowerLossDuringTheRemovalOfAPausedReplicaLosesNothing(t *testing.T) {
-	for _, role := range []wire.Role{wire.Role_ROLE_OUTGOING, wire.Role_ROLE_DEPARTING} {
-		t.Run(role.String(), func(t *testing.T) {
-			runScenario(t, Config{NetworkLatency: 10 * time.Millisecond}, func(c *Cluster) {
-				client, tenant, _ := createTenantWithKey(c)
-				full := c.Nodes[2]
-				full.SetDiskFull(true)
-				putUntil(client, tenant, 10*time.Second, isNever)
-				for deadline := c.now + 20*time.Second; findMember(full, tenant).GetRole() != role; c.Sleep(time.Millisecond) {
-					require.Less(c, c.now, deadline, "the replica never became %v", role)
-				}
-				for _, node := range c.Nodes {
-					node.CutPower(1)
-					node.Start()
-				}
-				c.WaitUntil("puts resume", func() bool { return client.Write(tenant, "key", Write{}).IsServed() })
-			})
-		})
-	}
-}
-
-// One disk stays full for long enough that its replicas are removed, and a second one fills at the end.
-// Shards with two voters survive no loss of a disk, so none occurs.
+// One disk stays full for long enough that its replicas are pruned. A second one then fills, and at last a node is killed or loses its disk.
 func TestSeedsWithAFullDisk(t *testing.T) {
 	t.Parallel()
-	const duration = 18 * time.Second // The faults begin during the first removals.
+	const duration = 18 * time.Second
 	transientFaults := allFaults[:slices.IndexFunc(allFaults, func(fault action[*swarm]) bool { return fault.name == "full disk" })]
 	totals := runSeeds(t, func(seed uint64, trace io.Writer) Result {
 		config := drawConfig(rand.New(rand.NewPCG(seed, 1)))
 		config.NodeCount, config.LogRetention = 3, time.Duration(seed%2)*time.Minute
 		return runSwarm(config, seed, trace, func(s *swarm) {
 			full := s.drawNode()
-			full.SetDiskFull(true)
-			s.runMixedFaults(duration, nil)
-			s.runMixedFaults(duration, transientFaults)
-			for _, route := range s.ListRoutes() {
-				if len(route.Shard.Replicas) < 3 {
-					s.counts["shard with a removed voter"]++
+			// The node misses an overwrite in each tenant, which the watermark passes before the workers take snapshots.
+			for _, isFull := range []bool{false, true} {
+				full.SetDiskFull(isFull)
+				s.Sleep(time.Second)
+				for _, tenant := range s.tenants {
+					s.NewClient().Write(tenant, "overwritten", Write{})
 				}
+				s.Sleep(config.Retention + time.Second)
 			}
+			s.runMixedFaults(duration, nil)
+			s.counts["pruned replica"] += uint64(countPrunedReplicas(full))
+			s.runMixedFaults(duration, transientFaults)
 			listOthers(s.Cluster, full)[0].SetDiskFull(true)
 			s.runMixedFaults(maxFaultDuration, transientFaults)
+			if failed := drawElement(s.random, listOthers(s.Cluster, full)...); seed%4 == 0 {
+				failed.Kill()
+			} else {
+				failed.WipeDisk()
+				failed.Start()
+			}
+			full.SetDiskFull(s.drawBool(0.5))
+			s.runMixedFaults(maxFaultDuration, nil)
+			for _, route := range s.ListRoutes() {
+				require.GreaterOrEqual(s.Cluster, len(route.Shard.Replicas), 3, "shard %d has lost a voter", route.Shard.ShardId)
+			}
 		})
 	}, listSeeds(*firstSeed, getSeedCount(8, 2)))
 	if !isQuickRun() {
-		require.Positive(t, totals["shard with a removed voter"])
+		require.Positive(t, totals["pruned replica"])
 		require.Positive(t, totals["outcome disk_full"])
 	}
 }

@@ -129,19 +129,33 @@ func TestFullFollowerTakesTheBacklogOfALeaderThatReachesNoOtherVoter(t *testing.
 	})
 }
 
-// The backlog has more puts than the follower has space, and the majority needs that follower, so it cannot be removed.
+// The backlog has more puts than the follower has space, and the majority needs that follower.
 func TestNeededFollowerTakesASnapshotInPlaceOfABacklogThatDoesNotFit(t *testing.T) {
 	runScenario(t, retainingConfig, func(c *Cluster) {
 		client, tenant, lagging := isolateFollower(c)
-		require.True(c, client.Write(tenant, "large", Write{PaddingBytes: 256 << 10}).IsServed())
+		require.True(c, client.Write(tenant, "large", Write{PaddingBytes: 3 << 20}).IsServed())
 		require.True(c, client.Write(tenant, "large", Write{IsDelete: true}).IsServed())
 		require.True(c, isKeyRemovedWithin(c.Nodes[0], tenant, "large", 2*time.Minute))
-		defer reportFreeSpace(lagging, 320<<10, 1<<20)()
+		defer reportFreeSpace(lagging, 3<<20, 10<<20)()
 		c.HealNetwork()
 		c.Sleep(2 * time.Second)
 		c.Nodes[1].Kill()
-		isCommitted := isTrueWithin(c, time.Minute, func() bool { return client.Write(tenant, "key", Write{IsDelete: true}).IsServed() })
+		isCommitted := isTrueWithin(c, 6*time.Second, func() bool { return client.Write(tenant, "key", Write{IsDelete: true}).IsServed() })
 		require.True(c, isCommitted, "no delete commits although a snapshot would fit")
+	})
+}
+
+func TestLeaderBacksOffFromANeededFollowerWithoutSpace(t *testing.T) {
+	const valueBytes = 1 << 20
+	runScenario(t, retainingConfig, func(c *Cluster) {
+		client, tenant, lagging := isolateFollower(c)
+		require.True(c, client.Write(tenant, "large", Write{PaddingBytes: valueBytes}).IsServed())
+		defer reportFreeSpace(lagging, 1<<20, 10<<20)() // Neither the entry nor a snapshot fits.
+		c.HealNetwork()
+		c.Nodes[1].Kill()
+		c.Sleep(time.Minute)
+		// The first attempts are 1, 1, 2, 4, 8 and 16 s apart, and the series starts again once the follower is needed.
+		require.Less(c, c.GetLink(c.Nodes[0], lagging).SentBytes, 13*valueBytes)
 	})
 }
 

@@ -34,6 +34,8 @@ type Link struct {
 	Delay, BulkDelay time.Duration
 	// BulkByteTime is the time that each byte of Raft's frames takes, so that they queue as on a node without spare CPU time.
 	BulkByteTime time.Duration
+	// SentBytes counts Raft's frames.
+	SentBytes int
 
 	// lastArrival and lastUrgentArrival keep each of the two streams in order.
 	lastArrival, lastUrgentArrival time.Duration
@@ -115,7 +117,7 @@ func (n *peerNetwork) sendFrame(to keyspace.NodeID, frame []byte, isUrgent bool)
 	arrival, lastArrival := c.now+link.Delay+c.drawNetworkLatency(), &link.lastUrgentArrival
 	if !isUrgent {
 		arrival, lastArrival = arrival+link.BulkDelay, &link.lastArrival
-		if link.BulkByteTime > 0 {
+		if link.SentBytes += len(frame); link.BulkByteTime > 0 {
 			arrival = max(arrival, link.lastArrival) + time.Duration(len(frame))*link.BulkByteTime
 		}
 	}
