@@ -52,7 +52,8 @@ var (
 	// ErrClockSkew means that the leader's clock stayed outside the skew bound.
 	ErrClockSkew = newSentinel(wire.Code_CODE_CLOCK_SKEW, "clock skew exceeds the bound")
 	// ErrOutcomeUnknown means that the change may have been applied, or may still be.
-	// Repeat a write that had an [IdempotencyKey] with the same one to find out.
+	// Repeat a write that had an [IdempotencyKey] with the same one, until it succeeds or fails with ErrConditionFailed
+	// or ErrConflict. Any other error is only about that repeat.
 	ErrOutcomeUnknown = newSentinel(wire.Code_CODE_OUTCOME_UNKNOWN, "outcome is unknown")
 )
 

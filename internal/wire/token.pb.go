@@ -88,7 +88,7 @@ func (TokenRole) EnumDescriptor() ([]byte, []int) {
 // Token describes a token without its secret.
 type Token struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The sequence number of the log entry that created it.
+	// The sequence number of the log entry that created it, or with has_checked_id that number << 32 and 32 bits of the hash.
 	Id   uint64    `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Role TokenRole `protobuf:"varint,2,opt,name=role,proto3,enum=driftproof.internal.v1.TokenRole" json:"role,omitempty"`
 	// Set for TOKEN_ROLE_READ_WRITE and TOKEN_ROLE_READ_ONLY.
@@ -180,7 +180,9 @@ type TokenCreation struct {
 	// SHA-256 of the secret.
 	Hash []byte `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
 	// Without id and created_at. In a request, the tenant has a name and optionally an ID.
-	Token         *Token `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
+	Token *Token `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
+	// Only in the log, from cluster version 5: the token's ID includes a part of hash.
+	HasCheckedId  bool `protobuf:"varint,3,opt,name=has_checked_id,json=hasCheckedId,proto3" json:"has_checked_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -229,13 +231,21 @@ func (x *TokenCreation) GetToken() *Token {
 	return nil
 }
 
+func (x *TokenCreation) GetHasCheckedId() bool {
+	if x != nil {
+		return x.HasCheckedId
+	}
+	return false
+}
+
 // TokenLogEntry has either creation or revoked_id.
 type TokenLogEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 2 if the token expires, so that a node which would ignore ttl_ms refuses the entry. Otherwise 1.
 	FormatVersion uint32         `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	Creation      *TokenCreation `protobuf:"bytes,2,opt,name=creation,proto3" json:"creation,omitempty"`
-	RevokedId     uint64         `protobuf:"varint,3,opt,name=revoked_id,json=revokedId,proto3" json:"revoked_id,omitempty"`
+	// The sequence number of the creation.
+	RevokedId     uint64 `protobuf:"varint,3,opt,name=revoked_id,json=revokedId,proto3" json:"revoked_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -779,10 +789,11 @@ const file_internal_wire_token_proto_rawDesc = "" +
 	"\vdescription\x18\x04 \x01(\tR\vdescription\x12\x1d\n" +
 	"\n" +
 	"created_at\x18\x05 \x01(\x06R\tcreatedAt\x12\x15\n" +
-	"\x06ttl_ms\x18\x06 \x01(\x03R\x05ttlMs\"X\n" +
+	"\x06ttl_ms\x18\x06 \x01(\x03R\x05ttlMs\"~\n" +
 	"\rTokenCreation\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x123\n" +
-	"\x05token\x18\x02 \x01(\v2\x1d.driftproof.internal.v1.TokenR\x05token\"\x98\x01\n" +
+	"\x05token\x18\x02 \x01(\v2\x1d.driftproof.internal.v1.TokenR\x05token\x12$\n" +
+	"\x0ehas_checked_id\x18\x03 \x01(\bR\fhasCheckedId\"\x98\x01\n" +
 	"\rTokenLogEntry\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12A\n" +
 	"\bcreation\x18\x02 \x01(\v2%.driftproof.internal.v1.TokenCreationR\bcreation\x12\x1d\n" +

@@ -9,7 +9,7 @@ a Go handle on a tenant from the undone period read the value of a new tenant wi
 | --- | --- | --- |
 | Tenant | A handle with an admin token, or on an unsecured cluster, reads and writes another tenant. Over HTTP and gRPC the name must match too. A tenant's token is undone with its tenant | Fixed |
 | Snapshot | A job releases another job's snapshot, and cleanup removes its versions | Fixed |
-| Token | None to access: a request is authenticated by the secret's hash, which the rollback has removed. `token revoke` with a remembered ID revokes another token, and prints which | Kept. The ID is a position in the token log, and indexes its bit sets |
+| Token | None to access: a request is authenticated by the secret's hash, which the rollback has removed. `token revoke` with a remembered ID revokes another token, and prints which | Kept at first, and [fixed later](../bugs/token-id-is-reused.md) |
 
 ## Options
 
@@ -33,7 +33,7 @@ Both already read a permanent record for each ID with a key group rule. IDs afte
 
 ## Limits
 
-- A counter that rises by over 1,000 a second runs ahead of the floor. A rollback before the clock has caught up can issue those IDs again, as can clocks that were set back with the disks.
+- Clocks that were set back with the disks can issue IDs again. So could [a burst](../bugs/tenant-id-is-reused-after-a-burst.md), until commits waited for the floor.
 - A rollback of running virtual machines with their memory restarts no node, and is not covered.
 - The floor stops rising in 2060, when the 40 bits are nearly used.
 - On an unsecured cluster the handle of an undone tenant still writes under its own ID, which has no name. No other tenant sees that.

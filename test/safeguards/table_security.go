@@ -23,7 +23,7 @@ var securitySafeguards = []safeguard{
 	},
 	{
 		name: "revoked-ids-after-restart", guard: test{"internal/security/auth", "TestRestartedNodeBesideAnOutdatedLogRefusesOnlyRevokedTokens"}, expected: acceptedRevokedToken,
-		edits: []edit{replace("a.revocation.isRevokedInStorage(principal.token.Id)", "false")},
+		edits: []edit{replace("a.revocation.isRevokedInStorage(getSequence(principal.token.Id))", "false")},
 	},
 	{
 		name: "tokens-on-isolated-node", guard: test{"internal/security/auth", "TestIsolatedNodeRefusesTokensUntilOneNeighborAnswers"}, expected: acceptedRevokedToken,

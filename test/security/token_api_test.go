@@ -33,7 +33,7 @@ func TestTokensAreManagedOverHTTPAndGRPC(t *testing.T) {
 
 	first := requireDocument[apijson.Token](f, admin, fmt.Sprintf(`POST /v1/tokens {"role":"read-only","tenant":"own","tenant_id":"%d","ttl":"1h","description":"d"}`, own.ID))
 	require.Equal(t, apijson.Token{
-		ID: 2, Role: "read-only", Tenant: "own", TenantID: own.ID, Description: "d", CreatedAt: first.CreatedAt, ExpiresAt: first.CreatedAt.Add(time.Hour), Secret: first.Secret,
+		ID: 2<<32 | first.ID&(1<<32-1), Role: "read-only", Tenant: "own", TenantID: own.ID, Description: "d", CreatedAt: first.CreatedAt, ExpiresAt: first.CreatedAt.Add(time.Hour), Secret: first.Secret,
 	}, first)
 	second, err := service.CreateToken(f.ctx, &pb.CreateTokenRequest{Role: "write-all"})
 	require.NoError(t, err)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/base64"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"os/exec"
@@ -106,7 +107,9 @@ func TestCommandsLeaveNoTokenInLogsOrOnDisk(t *testing.T) {
 	f.createTenant("own")
 	tenantToken, err := runCommand(asAdmin, "token", "create", "--role", "read-only", "--tenant", "own", "--description", "billing")
 	require.NoError(t, err, transcript.String())
-	tokenFile := filepath.Join(t.TempDir(), "token")
+	tokens, err := f.admin.ListTokens(f.ctx)
+	require.NoError(t, err)
+	tokenID, tokenFile := fmt.Sprint(tokens[2].ID), filepath.Join(t.TempDir(), "token")
 	require.NoError(t, os.WriteFile(tokenFile, []byte("\ufeff"+tenantToken+"\r\n"), 0o600))
 
 	for _, step := range []struct {
@@ -115,8 +118,8 @@ func TestCommandsLeaveNoTokenInLogsOrOnDisk(t *testing.T) {
 		expected  string
 	}{
 		{[]string{"get", "-t", "own", "k", "--token-file", tokenFile}, true, "own"},
-		{[]string{"put", "-t", "own", "k", "v", "--token", tenantToken}, false, "permission_denied: token 3 permits only read-only access"},
-		{[]string{"token", "list", "-o", "json"}, true, `"id":"3","role":"read-only","tenant":"own","tenant_id":"1","description":"billing"`},
+		{[]string{"put", "-t", "own", "k", "v", "--token", tenantToken}, false, "permission_denied: token " + tokenID + " permits only read-only access"},
+		{[]string{"token", "list", "-o", "json"}, true, `"id":"` + tokenID + `","role":"read-only","tenant":"own","tenant_id":"1","description":"billing"`},
 		{[]string{"token", "list", "--help"}, true, "$DRIFTPROOF_TOKEN"},
 		{[]string{"token", "list", "--token-file", adminToken}, false, "a token was given where a path is expected"},
 		{[]string{"token", "list", "--token", adminToken + "x"}, false, "the token is malformed"},
@@ -128,7 +131,7 @@ func TestCommandsLeaveNoTokenInLogsOrOnDisk(t *testing.T) {
 		{[]string{"token", "create", "--role", "write-all", "--ttl", "1h", "-o", "json"}, true, `"expires_at":"`},
 		{[]string{"token", "revoke", tenantToken}, false, "ID is not a number"},
 		{[]string{"token", "revoke", "99"}, false, "no token has ID 99"},
-		{[]string{"token", "revoke", "3"}, true, "billing"},
+		{[]string{"token", "revoke", tokenID}, true, "billing"},
 		{[]string{"init"}, false, "requires a node certificate"},
 		{[]string{"cluster", "check"}, true, "agree"},
 	} {

@@ -16,9 +16,27 @@ const maxIDFloor = 1<<40 - 1<<32
 
 var idFloorOrigin = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
 
-// raiseIDFloor puts later IDs above those that were issued at under 1,000 a second before t.readAt, in any history of the cluster.
+func (t *transaction) computeIDFloor() uint64 {
+	return wire.MinIDFloor + uint64(max(t.readAt.UnixMilli()-idFloorOrigin.UnixMilli(), 0))
+}
+
+// computeIDDelay returns how long the commit must wait until the floor has reached the IDs that it issues. The previous
+// values are those of the counters before its updateCount updates. A counter that was already far ahead only gets no further.
+func (t *transaction) computeIDDelay(previousTenantID, previousSnapshotID uint64, updateCount int) time.Duration {
+	floor := t.computeIDFloor()
+	highest := floor
+	if t.root.LastTenantId > previousTenantID {
+		highest = max(highest, t.root.LastTenantId)
+	}
+	if t.root.LastSnapshotId > previousSnapshotID {
+		highest = max(highest, t.root.LastSnapshotId)
+	}
+	return time.Duration(min(highest-floor, uint64(updateCount))) * time.Millisecond
+}
+
+// raiseIDFloor puts later IDs above those that were issued before t.readAt, in any history of the cluster.
 func (t *transaction) raiseIDFloor() {
-	floor := wire.MinIDFloor + uint64(max(t.readAt.UnixMilli()-idFloorOrigin.UnixMilli(), 0))
+	floor := t.computeIDFloor()
 	if t.root.ClusterVersion.GetState().Active >= clusterversion.Extended && floor <= maxIDFloor {
 		// safeguard: id-floor
 		t.root.IdFloor = max(t.root.IdFloor, floor)

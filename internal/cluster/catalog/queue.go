@@ -81,8 +81,14 @@ func (c *Catalog) commitBatch(ctx context.Context, batch []*update) (appliedCoun
 		keys = append(keys, pending.keys...)
 	}
 	t.prefetch(keys)
+	lastTenantID, lastSnapshotID := t.root.LastTenantId, t.root.LastSnapshotId
 	for ; appliedCount < len(batch) && !t.isFull(); appliedCount++ {
 		batch[appliedCount].err = batch[appliedCount].apply(t)
+	}
+	if delay := t.computeIDDelay(lastTenantID, lastSnapshotID, appliedCount); delay > 0 {
+		if err := c.config.Runtime.Sleep(ctx, delay); err != nil {
+			return 0, err
+		}
 	}
 	timestamp, err := t.commit()
 	if err != nil {

@@ -55,9 +55,9 @@ func (c *Catalog) StartRestoreJob(ctx context.Context, origin Origin, options *w
 		case running != nil:
 			return wire.Errorf(wire.Code_CODE_CONDITION_FAILED, "restore %d is running; wait for it, or cancel it", running.Id)
 		}
-		job = &wire.RestoreJob{Id: 1, RequestId: origin.Request[:], Options: options, Progress: &wire.RestoreProgress{}}
+		job = &wire.RestoreJob{Id: max(t.root.IdFloor, 1), RequestId: origin.Request[:], Options: options, Progress: &wire.RestoreProgress{}}
 		if count := len(stored.Jobs); count > 0 {
-			job.Id = stored.Jobs[count-1].Id + 1
+			job.Id = max(job.Id, stored.Jobs[count-1].Id+1)
 		}
 		stored.Jobs = append(stored.Jobs[max(len(stored.Jobs)+1-maxRestoreJobCount, 0):], job)
 		t.put(restoresKey, stored)

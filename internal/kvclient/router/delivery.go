@@ -302,6 +302,9 @@ func (d *delivery) coversAllAttempts(code wire.Code) bool {
 	case wire.Code_CODE_STALE_ATTEMPT:
 		return d.request.Operation == wire.Operation_OPERATION_CONTROL // The catalog has found no result, and refuses every attempt (N5).
 	case wire.Code_CODE_TENANT_NOT_FOUND:
+		if d.request.Operation == wire.Operation_OPERATION_TOKEN {
+			return false // An earlier attempt may have created the token before the tenant's deletion.
+		}
 		// safeguard: N3-unresolved-attempt
 		return !d.request.ChecksFenceFirst
 	case wire.Code_CODE_TENANT_EXISTS, wire.Code_CODE_SNAPSHOT_NOT_FOUND:

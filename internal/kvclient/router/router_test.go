@@ -236,6 +236,17 @@ func TestControlOutcomeDependsOnWhetherItChangesState(t *testing.T) {
 	})
 }
 
+func TestRefusalThatBindsNoEarlierAttemptLeavesTheOutcomeUnknown(t *testing.T) {
+	runWithFakeTime(t, func(t *testing.T) {
+		router, _ := newTestRouter(playScript(errReset, wire.Code_CODE_TENANT_NOT_FOUND))
+		require.Equal(t, unknown, router.DoOnAnyNode(t.Context(), &wire.Request{Operation: wire.Operation_OPERATION_TOKEN}).Code)
+
+		router, _ = newTestRouter(playScript(errReset, wire.Code_CODE_CONDITION_FAILED))
+		_, err := router.Control(t.Context(), &wire.ControlRequest{Operation: &wire.ControlRequest_Upgrade{Upgrade: &wire.UpgradeRequest{}}})
+		require.Equal(t, unknown, wire.CodeOf(err))
+	})
+}
+
 func TestDoOnNodeStaysOnItsNode(t *testing.T) {
 	runWithFakeTime(t, func(t *testing.T) {
 		router, caller := newTestRouter(playScript(errRefused, &wire.Response{Code: redirect, Route: makeRoute(2, 1, "", "", 1, 2)}))

@@ -325,7 +325,7 @@ func (a *Authenticator) findLoaded(hash tokenHash) *Principal {
 	}
 	principal := a.table.findByHash(hash)
 	// safeguard: revoked-ids-after-restart
-	if principal != nil && a.revocation.isRevokedInStorage(principal.token.Id) && !principal.isRevoked() {
+	if principal != nil && a.revocation.isRevokedInStorage(getSequence(principal.token.Id)) && !principal.isRevoked() {
 		return nil
 	}
 	return principal

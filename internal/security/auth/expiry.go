@@ -46,9 +46,9 @@ func (t *table) findExpiredToken(owner tokenOwner) (lowestID uint64) {
 	now := t.readTime()
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	for _, id := range t.activeIDs[owner] {
-		if hasExpired(t.findEntry(id).expiry, now) {
-			return id
+	for _, sequence := range t.activeIDs[owner] {
+		if entry := t.findEntry(sequence); hasExpired(entry.expiry, now) {
+			return entry.decodeCreation().Token.Id
 		}
 	}
 	return 0

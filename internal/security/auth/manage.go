@@ -148,7 +148,8 @@ func (a *Authenticator) createToken(ctx context.Context, creation *wire.TokenCre
 		if err != nil {
 			return nil, err
 		}
-		created, err := a.appendEntry(ctx, &wire.TokenLogEntry{Creation: &wire.TokenCreation{Hash: creation.Hash, Token: token}}, func() (*Principal, error) {
+		stored := &wire.TokenCreation{Hash: creation.Hash, Token: token, HasCheckedId: a.config.VersionGate.IsActive(clusterversion.Guarded)}
+		created, err := a.appendEntry(ctx, &wire.TokenLogEntry{Creation: stored}, func() (*Principal, error) {
 			if created, err := a.findCreatedToken(ctx, creation.Hash); created != nil || err != nil {
 				return created, err
 			}
@@ -191,11 +192,15 @@ func (a *Authenticator) checkLimit(token *wire.Token) error {
 }
 
 func (a *Authenticator) revokeToken(ctx context.Context, id uint64) (*Principal, error) {
-	return a.appendEntry(ctx, &wire.TokenLogEntry{RevokedId: id}, func() (*Principal, error) {
-		switch principal := a.table.findByID(id); {
-		case principal == nil && a.table.isRevoked(id):
-			return a.readRemovedToken(ctx, id)
-		case principal == nil:
+	sequence := getSequence(id)
+	return a.appendEntry(ctx, &wire.TokenLogEntry{RevokedId: sequence}, func() (principal *Principal, err error) {
+		if principal = a.table.findByID(sequence); principal == nil && a.table.isRevoked(sequence) {
+			principal, err = a.readRemovedToken(ctx, sequence)
+		}
+		switch {
+		case err != nil:
+			return nil, err
+		case principal == nil || principal.token.Id != id:
 			return nil, wire.InvalidArgumentf("no token has ID %d", id)
 		case principal.isRevoked():
 			return principal, nil

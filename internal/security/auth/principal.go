@@ -106,7 +106,7 @@ func (p *Principal) isRevoked() bool { return p.revocationSequence.Load() != 0 }
 
 func (p *Principal) isSuspended() bool {
 	ids := p.table.suspendedIDs.Load()
-	return ids != nil && ids.Bit(int(p.token.Id)) == 1
+	return ids != nil && ids.Bit(int(getSequence(p.token.Id))) == 1
 }
 
 // CheckValidity fails once the principal's token is revoked or has expired, and while this node cannot tell whether it is.

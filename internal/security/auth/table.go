@@ -65,6 +65,9 @@ func (e *logEntry) decodeCreation() *wire.TokenCreation {
 		return nil
 	}
 	decoded.Creation.Token.Id, decoded.Creation.Token.CreatedAt = e.sequence, e.timestamp
+	if decoded.Creation.HasCheckedId {
+		decoded.Creation.Token.Id = makeCheckedID(e.sequence, decoded.Creation.Hash)
+	}
 	return decoded.Creation
 }
 
@@ -213,7 +216,7 @@ func (t *table) listActive(afterID uint64, limit int) (tokens []*wire.Token) {
 	now := t.readTime()
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	for _, entry := range t.listEntriesAfter(afterID) {
+	for _, entry := range t.listEntriesAfter(getSequence(afterID)) {
 		if len(tokens) == limit {
 			break
 		}
