@@ -3214,7 +3214,7 @@ type CatalogRoot struct {
 	LastShardId uint64        `protobuf:"varint,13,opt,name=last_shard_id,json=lastShardId,proto3" json:"last_shard_id,omitempty"`
 	// The highest shard ID in the BootstrapPlan.
 	LastInitialShardId uint64 `protobuf:"varint,14,opt,name=last_initial_shard_id,json=lastInitialShardId,proto3" json:"last_initial_shard_id,omitempty"`
-	// The lowest sequence number of a new tenant or snapshot. It is 0 below cluster version 4.
+	// The lowest sequence number of a new tenant, snapshot or restore. It is 0 below cluster version 4.
 	IdFloor uint64 `protobuf:"varint,90,opt,name=id_floor,json=idFloor,proto3" json:"id_floor,omitempty"`
 	// The last_tenant_id before the first one at or above MinIDFloor. See GetLastConsecutiveTenantID.
 	LastTenantIdBeforeFloor uint64 `protobuf:"varint,91,opt,name=last_tenant_id_before_floor,json=lastTenantIdBeforeFloor,proto3" json:"last_tenant_id_before_floor,omitempty"`
