@@ -66,9 +66,12 @@ func (p *pruner) pruneShards() {
 	}
 }
 
-// pruneSpan prunes the replicas in the span of refused. After a missed split, this node and the sender divide that differently.
+// pruneSpan prunes the replica of the refused shard, or else those in its span. After a missed split, the sender divides those keys differently.
 func (p *pruner) pruneSpan(refused shortage) error {
 	s, remaining := p.store, refused.shard.Span()
+	if owned := s.claims.get(refused.shard.ID()); owned != nil {
+		remaining = owned.descriptor.Span()
+	}
 	var cursor []byte
 	for {
 		claims := s.claims.listOverlapping(remaining)
