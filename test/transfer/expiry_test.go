@@ -31,7 +31,13 @@ func (f *fixture) awaitExpiries(name string, expected map[string]client.Timestam
 
 // requireNoValueWritten checks that key has never had a value in the tenant with name.
 func (f *fixture) requireNoValueWritten(name, key string) {
-	require.NotContains(f.t, f.requireSuccess("", "history", "--tenant", name, key, "-o", "json"), `"value":"v"`, "tenant %s got an expired value", name)
+	tenant, err := f.store.Tenant(f.t.Context(), name)
+	require.NoError(f.t, err)
+	page, err := tenant.History(f.t.Context(), client.HistoryQuery{Key: []byte(key)})
+	require.NoError(f.t, err)
+	for _, version := range page.Items {
+		require.Empty(f.t, version.Value, "tenant %s got an expired value", name)
+	}
 }
 
 func TestCopiesKeepAbsoluteExpiriesUnlessTheyClearThem(t *testing.T) {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/minio/minio-go/v7/pkg/s3utils"
 )
 
 const (
@@ -36,6 +37,11 @@ type bucket struct {
 	redactor *strings.Replacer
 }
 
+// selectRegion returns the two settings from which the client derives an Amazon host, so that it arrives at host.
+func selectRegion(configured, host string) (region string, isDualStack bool) {
+	return cmp.Or(configured, s3utils.GetRegionFromURL(url.URL{Host: host}), defaultRegion), strings.Contains(host, ".dualstack.")
+}
+
 func openBucket(config *Config, name, prefix string) (*bucket, error) {
 	endpoint, err := url.Parse(config.Endpoint)
 	if err != nil {
@@ -45,14 +51,16 @@ func openBucket(config *Config, name, prefix string) (*bucket, error) {
 	if err != nil {
 		return nil, err
 	}
-	// With static credentials and a region, the client contacts nothing but the endpoint.
+	// With static credentials and a region, the client contacts only the endpoint, or the proxy that the environment names.
+	region, isDualStack := selectRegion(config.Region, endpoint.Host)
 	client, err := minio.New(endpoint.Host, &minio.Options{
 		Creds:  credentials.NewStaticV4(config.AccessKeyID, config.SecretAccessKey, config.SessionToken),
-		Secure: endpoint.Scheme == "https", Region: cmp.Or(config.Region, defaultRegion), Transport: transport, MaxRetries: maxAttemptCount,
+		Secure: endpoint.Scheme == "https", Region: region, Transport: transport, MaxRetries: maxAttemptCount,
 	})
 	if err != nil {
 		return nil, errInvalidEndpoint
 	}
+	client.SetS3EnableDualstack(isDualStack)
 	var replacements []string
 	for _, secret := range []string{config.SessionToken, config.SecretAccessKey, config.AccessKeyID} {
 		if secret != "" {

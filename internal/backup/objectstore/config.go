@@ -23,7 +23,7 @@ const (
 	maxURLBytes    = 900
 )
 
-// Config is the content of --object-store-file. It is the only source of hosts and credentials.
+// Config is the content of --object-store-file. It is the only source of endpoints and credentials.
 type Config struct {
 	// Endpoint has a scheme and a host. It is empty if the file permits no bucket.
 	Endpoint                                   string
@@ -166,5 +166,5 @@ func (c *Config) Open(rawURL string) (Store, error) {
 	if c.Directory == "" || err != nil || !filepath.IsLocal(relative) {
 		return nil, fmt.Errorf("the object store file has no directory that contains %s", location.Path)
 	}
-	return mount{Directory{Root: c.Directory, Prefix: relative}}, nil
+	return openMount(Directory{Root: c.Directory, Prefix: relative}), nil
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"sync"
 )
 
 const (
@@ -14,22 +15,31 @@ const (
 	maxMountReadBytes = 1 << 30
 )
 
-var mountCalls = make(chan struct{}, maxMountCallCount)
+// mountCalls has the semaphore of each Directory, so that a mount which does not answer blocks no other.
+var mountCalls sync.Map
 
 // mount is a Store whose calls return once ctx is done, although those of inner do not. A network file system can block indefinitely,
 // which would otherwise keep a controller from ending its term.
-type mount struct{ inner Store }
+type mount struct {
+	inner Directory
+	calls chan struct{}
+}
 
-func callUntilDone[T any](ctx context.Context, name string, call func() (T, error)) (zero T, _ error) {
+func openMount(inner Directory) mount {
+	calls, _ := mountCalls.LoadOrStore(inner, make(chan struct{}, maxMountCallCount))
+	return mount{inner: inner, calls: calls.(chan struct{})}
+}
+
+func callUntilDone[T any](ctx context.Context, calls chan struct{}, name string, call func() (T, error)) (zero T, _ error) {
 	type outcome struct {
 		result T
 		err    error
 	}
 	finished := make(chan outcome, 1)
 	select {
-	case mountCalls <- struct{}{}:
+	case calls <- struct{}{}:
 		go func() {
-			defer func() { <-mountCalls }()
+			defer func() { <-calls }()
 			result, err := call()
 			finished <- outcome{result, err}
 		}()
@@ -44,13 +54,13 @@ func callUntilDone[T any](ctx context.Context, name string, call func() (T, erro
 }
 
 func (m mount) Create(ctx context.Context, name string, data []byte) error {
-	_, err := callUntilDone(ctx, name, func() (any, error) { return nil, m.inner.Create(ctx, name, data) })
+	_, err := callUntilDone(ctx, m.calls, name, func() (any, error) { return nil, m.inner.Create(ctx, name, data) })
 	return err
 }
 
 // Open reads the whole range at once.
 func (m mount) Open(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error) {
-	return callUntilDone(ctx, name, func() (io.ReadCloser, error) {
+	return callUntilDone(ctx, m.calls, name, func() (io.ReadCloser, error) {
 		reader, err := m.inner.Open(ctx, name, offset, length)
 		if err != nil {
 			return nil, err
@@ -63,10 +73,10 @@ func (m mount) Open(ctx context.Context, name string, offset, length int64) (io.
 }
 
 func (m mount) List(ctx context.Context, directory, startAfter string, limit int) ([]string, error) {
-	return callUntilDone(ctx, directory, func() ([]string, error) { return m.inner.List(ctx, directory, startAfter, limit) })
+	return callUntilDone(ctx, m.calls, directory, func() ([]string, error) { return m.inner.List(ctx, directory, startAfter, limit) })
 }
 
 func (m mount) Delete(ctx context.Context, name string) error {
-	_, err := callUntilDone(ctx, name, func() (any, error) { return nil, m.inner.Delete(ctx, name) })
+	_, err := callUntilDone(ctx, m.calls, name, func() (any, error) { return nil, m.inner.Delete(ctx, name) })
 	return err
 }
