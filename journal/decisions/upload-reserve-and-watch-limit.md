@@ -23,4 +23,5 @@ An upload that is slow there [lends](lending-upload-memory.md) all but its buffe
 ## Cost, and what is left
 
 The two upload reserves are in addition to the account: 18 MiB at `--memory 256MiB`, 32 at 1GiB and 40 at 2GiB. They are used only while a queue is full.
+With 64 callers of 16 tenants putting 4 MiB, nodes of 256MiB peaked at 344 and 279 MiB, against 273 and 308 before, and served about an eighth fewer puts of the Go client. The machine was loaded.
 Slow downloads of dozens of tenants can still make large gets and batches wait. So can more slow uploads than the reserve has buffers for, which is 4 at 256MiB and 32 at 2GiB.
