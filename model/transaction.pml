@@ -20,6 +20,7 @@
 #define NO_DUPLICATE_CHECK     9
 #define LOWEST_PREPARE         10
 #define RECOVER_PROPOSAL       11
+#define ADMIT_USED_TIMESTAMP   12
 
 #ifndef LAST_TIME
 #define LAST_TIME 3
@@ -58,6 +59,8 @@ byte commitTimestamp[ATTEMPTS];
 /* What clients have seen. closedUntil is the highest read, watermark or version of a key. */
 byte version[2];
 byte closedUntil[2];
+/* The timestamps of the other writes in the shard of key 1, which stands for any shard. A leader that has lost them refuses, which is an abort. */
+byte usedTimestamps;
 byte readKeyChangedAt;
 byte acknowledgedAt;
 
@@ -68,6 +71,7 @@ byte key, attempt, timestamp;
 inline applyVersion(k, at) {
 	assert(version[k] == 0);
 	assert(at > closedUntil[k]);
+	assert(k != 1 || !HAS(usedTimestamps, at));
 	version[k] = at;
 	closedUntil[k] = at
 }
@@ -131,7 +135,8 @@ end:	do
 		/* A write of another key, or a floor. */
 		STEP(IS_NEW)
 			assert(timestamp > acknowledgedAt);
-			highWater[key] = timestamp
+			highWater[key] = timestamp;
+			WHEN(key == 1) ADD(usedTimestamps, timestamp) DONE
 		END
 		STEP(retryRecord != 0) acknowledgedAt = retryRecord END
 #endif
@@ -149,7 +154,8 @@ end:	do
 			:: recordPrepare()
 			:: true
 			fi
-		STEP(phase[attempt] == PREPARING && prepared[attempt] == ALL_KEYS && !HAS(admitted[attempt], key))
+		STEP(phase[attempt] == PREPARING && prepared[attempt] == ALL_KEYS && !HAS(admitted[attempt], key) &&
+			(key != 1 || !HAS(usedTimestamps, commitTimestamp[attempt]) || IS_MUTANT(ADMIT_USED_TIMESTAMP)))
 			ADD(admitted[attempt], key);
 			WHEN(commitTimestamp[attempt] > highWater[key] && !IS_MUTANT(NO_ADMISSION)) highWater[key] = commitTimestamp[attempt] DONE
 		END

@@ -93,7 +93,7 @@ const (
 	// Between nodes: validates and locks the steps and ranges in this shard. key is the lowest of their keys.
 	// attempt, steps, ranges, read_timestamp, tenant_created_at, after -> timestamp (of the lock), items, route; or as OPERATION_TRANSACT; or CODE_LOCKED.
 	Operation_OPERATION_PREPARE Operation = 41
-	// Between nodes: raises the high-water mark to after. -> route.
+	// Between nodes: raises the high-water mark to after, and reserves that timestamp for attempt. -> route; or CODE_LOCKED.
 	Operation_OPERATION_ADMIT Operation = 42
 	// Within a node: commits or aborts attempt. It has the fields of its OPERATION_TRANSACT, but ranges are the keys that other shards
 	// have locked for writing. -> timestamp, is_repeated; or the refusal of an earlier attempt or a fence.
@@ -330,7 +330,7 @@ const (
 	Code_CODE_HISTORY_CHANGED Code = 30
 	// A key or range that a transaction has read has changed. No attempt of the transaction was or will be applied.
 	Code_CODE_CONFLICT Code = 40
-	// Internal: another attempt holds a lock, or this one is still running.
+	// Internal: another attempt holds a lock, another write may have the commit timestamp, or this attempt is still running.
 	Code_CODE_LOCKED Code = 41
 	// Internal: the transaction spans shards, and the leader has begun its attempt at timestamp.
 	Code_CODE_SPANS_SHARDS Code = 42

@@ -32,7 +32,7 @@ var transactionSafeguards = []safeguard{
 	},
 	{
 		name: "X2-range-lock", guard: inSimulation("TestWritesWaitForALock/range"), expected: `a write passed a lock`,
-		edits: []edit{replace("isActive(other) && other.excludes(claim)", "false")},
+		edits: []edit{replace("isActive(other)", "false")},
 	},
 	{
 		name: "X2-expiry-waits", guard: inSimulation("TestExpiryWaitsForALock"), expected: `an expiry passed a lock`,
@@ -185,5 +185,13 @@ var transactionSafeguards = []safeguard{
 	{
 		name: "A3-growth-at-commit", guard: inSimulation("TestTransactionAcrossShardsCountsOnceInItsGroup"), expected: `a transaction counted twice`,
 		edits: []edit{replace("hlc.Timestamp(commit)", "timestamp")},
+	},
+	{
+		name: "X3-unused-timestamp", guard: inSimulation("TestShardAdmitsNoTimestampThatItMayHaveUsed"), expected: `two writes of a shard have one timestamp`,
+		edits: []edit{replace("isUsed || timestamp <= used.unknownUntil", "isUsed && false")},
+	},
+	{
+		name: "T7-slowest-clock", guard: inSimulation("TestFutureReadDelaysNoRequestOnASlowerLeader"), expected: `a read at a future time delayed`,
+		edits: []edit{replace("ahead > 0", "false")},
 	},
 }

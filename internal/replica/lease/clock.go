@@ -60,6 +60,17 @@ func (v *View) HaveAgreeingClocks(first, second keyspace.NodeID, now hlc.Reading
 	return a.hasRecentClock(now) && b.hasRecentClock(now) && max(a.clock.Low-b.clock.High, b.clock.Low-a.clock.High) <= v.maxClockSkew
 }
 
+// EstimateLeadOverSlowest returns how far the local clock is certainly ahead of a verified peer's, or 0. It ignores the peers beyond the skew bound.
+func (v *View) EstimateLeadOverSlowest(now hlc.Reading) (lead time.Duration) {
+	for index := range v.peers {
+		peer := &v.peers[index]
+		if offset := now.Offset() - peer.clock.High; peer.hasRecentClock(now) && !peer.ClockUnhealthy && offset <= v.maxClockSkew {
+			lead = max(lead, offset)
+		}
+	}
+	return lead
+}
+
 // EstimateClockOffset returns how far the local clock is ahead of the median of its own and its peers' clocks.
 func (v *View) EstimateClockOffset(now hlc.Reading) time.Duration {
 	offsets := []time.Duration{0}

@@ -37,7 +37,13 @@ func (s *stamper) getTimeUntilPlausible(timestamp hlc.Timestamp) time.Duration {
 	if timestamp <= s.leader.HighWater {
 		return 0
 	}
-	return timestamp.Sub(s.readClock().Add(s.config.MaxClockSkew))
+	ahead := timestamp.Sub(s.readClock())
+	// The high-water mark reaches other shards through sessions and transactions, so the slower leaders must accept it too.
+	// safeguard: T7-slowest-clock
+	if conditions := s.host.Conditions(); ahead > 0 {
+		ahead += conditions.Peers.EstimateLeadOverSlowest(conditions.Now)
+	}
+	return ahead - s.config.MaxClockSkew
 }
 
 // getMaxFutureWait bounds the wait of T7, during which a request holds memory and can outlive its token.
@@ -77,7 +83,7 @@ func (s *stamper) acquire(call *Call, given, timestamp hlc.Timestamp) bool {
 func (s *stamper) issueTimestamp(call *Call) (hlc.Timestamp, bool) {
 	// safeguard: session-timestamp
 	after := hlc.Timestamp(max(call.Request.After, call.Request.FirstAttempt))
-	timestamp := max(s.readClockFor(call), s.leader.HighWater+1, after+1)
+	timestamp := max(s.readClockFor(call), s.leader.HighWater+1, after+1) + computeLockOffset(call.Request)
 	return timestamp, s.acquire(call, after, timestamp)
 }
 
@@ -102,7 +108,7 @@ func (s *stamper) describeBlockage(timestamp hlc.Timestamp) *wire.Response {
 	switch {
 	case s.getTimeUntilPlausible(timestamp) > 0:
 		return wire.Refusef(wire.Code_CODE_FUTURE_TIMESTAMP,
-			"timestamp %s is %s ahead of the clock of node %d, and cannot come within max_clock_skew (%s) before the deadline or within %s",
+			"timestamp %s is %s ahead of the clock of node %d, and cannot come within max_clock_skew (%s) of the slowest clock before the deadline or within %s",
 			timestamp, timestamp.Sub(s.readClock()), s.config.Node, s.config.MaxClockSkew, s.getMaxFutureWait())
 	case s.state.Shard.HasQuorum(s.member.IsAlive) && !s.state.Shard.HasQuorum(s.member.AgreesWithClock):
 		return s.describeClockSkew()

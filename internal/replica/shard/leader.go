@@ -72,7 +72,7 @@ func (r *Replica) endLeadership(successor keyspace.NodeID) {
 // removeWaitingCalls deletes the calls that remove selects from every queue of unproposed calls.
 func (l *leadership) removeWaitingCalls(remove func(*Call) bool) {
 	l.removeLockedCalls(remove)
-	l.rangeChecks = slices.DeleteFunc(l.rangeChecks, func(check *rangeCheck) bool { return check.isSearching && remove(check.call) })
+	l.removeRangeChecks(func(check *rangeCheck) bool { return check.isSearching && remove(check.call) })
 	l.writes = slices.DeleteFunc(l.writes, remove)
 	l.heldWrites = slices.DeleteFunc(l.heldWrites, remove)
 	l.stamper.blocked = slices.DeleteFunc(l.stamper.blocked, func(blocked blockedCall) bool { return remove(blocked.call) })

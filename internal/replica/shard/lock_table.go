@@ -17,9 +17,10 @@ import (
 type lockTable struct {
 	// held is in log order. claims has the scans, and then the others in the order of arrival.
 	held, claims []*lock
-	// byKey has the keys of both, and spanning those with a range or a fence.
-	byKey    map[heldKey][]keyLock
-	spanning []*lock
+	// These index both: all of their keys, their written keys, their ranges, and the claims of fences.
+	byKey          map[heldKey][]keyLock
+	writes, ranges rangeIndex[*lock]
+	fences         []*lock
 	// byteCount measures held.
 	byteCount int
 	// lastPosition is that of the newest claim. hasReleased is set from a release until each claim has been examined.
@@ -41,6 +42,10 @@ type lock struct {
 	lastScanPosition uint64
 	// isStalled is set on a record whose primary shard has not answered, and on the claims that wait for one. Those block no other claim.
 	isStalled bool
+	// writeNodes and rangeNodes are the lock's entries in the table's indexes.
+	writeNodes, rangeNodes []*rangeNode[*lock]
+	// reservedTimestamp is the commit timestamp that this leader has admitted for the attempt, or 0.
+	reservedTimestamp uint64
 	// isResolved is set once the resolution is proposed, or the claim has ended. Writes then pass the lock, but reads do not.
 	isResolved bool
 	// recoverAt is on the monotonic clock. During a recovery, it is when the record stalls. Any task may clear isRecovering.
@@ -96,8 +101,16 @@ func (t *lockTable) addToIndex(added *lock) {
 	for key, isWrite := range added.visitKeys() {
 		t.byKey[key] = append(t.byKey[key], keyLock{added, isWrite})
 	}
-	if added.IsLock() && (len(added.Ranges) > 0 || added.isFence) {
-		t.spanning = append(t.spanning, added)
+	for _, write := range added.Writes {
+		added.writeNodes = append(added.writeNodes, t.writes.add(makeIndexedKey(added.TenantId, write.Key), added))
+	}
+	if added.IsLock() {
+		for _, keys := range added.Ranges {
+			added.rangeNodes = append(added.rangeNodes, t.ranges.add(makeIndexedRange(added.TenantId, keys), added))
+		}
+	}
+	if added.isFence {
+		t.fences = append(t.fences, added)
 	}
 }
 
@@ -107,7 +120,9 @@ func (t *lockTable) removeFromIndex(removed *lock) {
 			delete(t.byKey, key)
 		}
 	}
-	t.spanning = slices.DeleteFunc(t.spanning, func(other *lock) bool { return other == removed })
+	t.writes.remove(removed.writeNodes)
+	t.ranges.remove(removed.rangeNodes)
+	t.fences = slices.DeleteFunc(t.fences, func(other *lock) bool { return other == removed })
 }
 
 // release lets the claims that wait for a lock or a claim proceed.
@@ -199,31 +214,31 @@ func (t *lockTable) findBlocker(claim *lock) *lock {
 			}
 		}
 	}
-	for _, other := range slices.Backward(t.spanning) {
-		// safeguard: X2-range-lock
-		if isActive(other) && other.excludes(claim) {
-			return other
-		}
-	}
-	if !claim.isFence && len(claim.Ranges) == 0 {
-		return nil
-	}
-	for _, others := range [...][]*lock{t.claims, t.held} {
-		for _, other := range slices.Backward(others) {
-			if isActive(other) && claim.excludes(other) {
+	for _, write := range claim.Writes {
+		for other := range t.ranges.visitOverlapping(makeIndexedKey(claim.TenantId, write.Key)) {
+			// safeguard: X2-range-lock
+			if isActive(other) {
 				return other
 			}
 		}
 	}
+	for _, keys := range claim.Ranges {
+		for other := range t.writes.visitOverlapping(makeIndexedRange(claim.TenantId, keys)) {
+			if isActive(other) {
+				return other
+			}
+		}
+	}
+	candidates := t.fences
+	if claim.isFence {
+		candidates = slices.Concat(t.held, t.claims)
+	}
+	for _, other := range slices.Backward(candidates) {
+		if isActive(other) {
+			return other
+		}
+	}
 	return nil
-}
-
-// excludes reports whether the fence or a range of l conflicts with other, which has the same tenant.
-func (l *lock) excludes(other *lock) bool {
-	return l.isFence || slices.ContainsFunc(l.Ranges, func(keys *wire.KeyRange) bool {
-		index, _ := slices.BinarySearchFunc(other.Writes, keys.Start, compareLockedKey)
-		return index < len(other.Writes) && keys.Contains(other.Writes[index].Key)
-	})
 }
 
 // blocksRead reports whether a record may change the result of read.

@@ -15,8 +15,9 @@ const recoveryDelay = 200 * time.Millisecond
 type transactionState struct {
 	locks lockTable
 	// lockedReads have their timestamps, and wait for a resolution to be applied.
-	lockedReads []Read
-	attempts    attemptTable
+	lockedReads    []Read
+	attempts       attemptTable
+	usedTimestamps usedTimestamps
 }
 
 func (s *transactionState) hasTransactions() bool {
@@ -30,7 +31,7 @@ func (r *Replica) loadRecords() {
 	for _, claim := range l.locks.claims {
 		waiting = append(waiting, claim.call)
 	}
-	l.writes, l.locks = append(waiting, l.writes...), lockTable{}
+	l.writes, l.locks, l.usedTimestamps = append(waiting, l.writes...), lockTable{}, usedTimestamps{unknownUntil: l.HighWater}
 	for _, record := range r.listRecords() {
 		l.locks.addRecord(record, 0)
 	}
@@ -64,7 +65,6 @@ func (r *Replica) makeClaim(call *Call) *lock {
 			claim.ReadKeys = append(claim.ReadKeys, step.Key)
 		}
 	}
-	slices.SortFunc(claim.Writes, func(a, b *wire.LockedWrite) int { return compareLockedKey(a, b.Key) }) // An atomic batch has any order.
 	return claim
 }
 

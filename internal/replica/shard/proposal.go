@@ -79,8 +79,9 @@ type pipeline struct {
 	appliedSequence uint64
 	// newestWrites maps a key's hash to the newest pending write with that hash.
 	newestWrites map[uint64]*pendingWrite
-	// rangeChecks observe every write.
-	rangeChecks []*rangeCheck
+	// rangeChecks observe every write in their ranges, which checkedRanges has.
+	rangeChecks   []*rangeCheck
+	checkedRanges rangeIndex[*rangeCheck]
 }
 
 // hasCapacity counts the bytes beyond minProposalWindow too, because one large value can exceed maxProposalBytes.
@@ -113,7 +114,7 @@ func (p *pipeline) indexWrite(to *proposal, write *pendingWrite) {
 	p.newestWrites[write.keyHash] = write
 	to.writes = append(to.writes, write)
 	// safeguard: X2-write-during-search
-	for _, check := range p.rangeChecks {
+	for check := range p.checkedRanges.visitOverlapping(makeIndexedKey(mutation.TenantId, mutation.Key)) {
 		check.observeWrite(mutation)
 	}
 	to.byteCount += len(mutation.Key) + len(mutation.Value)

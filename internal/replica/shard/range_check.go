@@ -14,8 +14,9 @@ import (
 
 // rangeCheck finds out whether the ranges of call have a version above its read timestamp.
 type rangeCheck struct {
-	call *Call
-	view *View
+	call  *Call
+	view  *View
+	nodes []*rangeNode[*rangeCheck]
 	// unsearched are the spans whose applied versions remain to be searched, up to until.
 	unsearched []keyspace.Span
 	until      hlc.Timestamp
@@ -54,6 +55,7 @@ func (r *Replica) awaitRangeCheck(call *Call, open *proposal) bool {
 	check := &rangeCheck{call: call, view: r.view, until: l.HighWater, isSearching: true}
 	for _, keys := range request.Ranges {
 		check.unsearched = append(check.unsearched, keys.Span(call.tenant()).Intersect(r.view.Span))
+		check.nodes = append(check.nodes, l.checkedRanges.add(makeIndexedRange(request.TenantId, keys), check))
 	}
 	// safeguard: X2-pending-range-write
 	for _, pending := range append(slices.Clip(l.proposals), open) {
@@ -118,7 +120,17 @@ func (p *pipeline) takeChangedKey(call *Call) []byte {
 }
 
 func (p *pipeline) removeFinishedRangeChecks() {
-	p.rangeChecks = slices.DeleteFunc(p.rangeChecks, func(check *rangeCheck) bool {
+	p.removeRangeChecks(func(check *rangeCheck) bool {
 		return check.isUsed || check.call.isFinished || check.call.rangeCheck != check
+	})
+}
+
+func (p *pipeline) removeRangeChecks(remove func(*rangeCheck) bool) {
+	p.rangeChecks = slices.DeleteFunc(p.rangeChecks, func(check *rangeCheck) bool {
+		isRemoved := remove(check)
+		if isRemoved {
+			p.checkedRanges.remove(check.nodes)
+		}
+		return isRemoved
 	})
 }

@@ -82,13 +82,19 @@ func (r *Replica) proposeRecord(p *proposal, record *wire.TransactionRecord) {
 	record = record.CloneVT()
 	p.command.Records, p.byteCount = append(p.command.Records, record), p.byteCount+record.SizeVT()
 	r.leader.locks.addRecord(record, r.now()+recoveryDelay)
+	r.leader.recordTimestamp(hlc.Timestamp(record.Timestamp)) // It may be the shard's first.
 }
 
 // evaluateAdmission needs no entry, because every successor starts above the high-water mark (T2, T4).
 func (r *Replica) evaluateAdmission(call *Call) {
+	l, request := r.leader, call.Request
 	// safeguard: X3-admission
-	if timestamp := hlc.Timestamp(call.Request.After); r.leader.stamper.acquire(call, timestamp, timestamp) {
+	switch timestamp := hlc.Timestamp(call.Request.After); {
+	case !l.stamper.acquire(call, timestamp, timestamp):
+	case l.reserveCommitTimestamp(request.Attempt.GetId(), request.After):
 		call.Finish(&wire.Response{Route: r.makeRoute()})
+	default:
+		call.Finish(&wire.Response{Code: wire.Code_CODE_LOCKED})
 	}
 }
 
@@ -113,6 +119,8 @@ func (r *Replica) evaluateDecision(call *Call, p *proposal, timestamp hlc.Timest
 		// safeguard: X5-only-running-attempt
 	case !isRunning:
 		response = wire.Refusef(wire.Code_CODE_UNAVAILABLE, "shard %d changed its leader or its span, or the deadline passed, before the transaction was committed", r.view.Shard)
+	case !l.reserveCommitTimestamp(attempt.Id, attempt.CommitTimestamp):
+		response = &wire.Response{Code: wire.Code_CODE_LOCKED}
 	default:
 		commit, response = attempt.CommitTimestamp, &wire.Response{Timestamp: attempt.CommitTimestamp}
 		if !request.IsFirstAttempt {

@@ -119,6 +119,7 @@ func (r *Replica) evaluate(call *Call, p *proposal, spaceCode wire.Code) error {
 	if !ok {
 		return nil
 	}
+	l.recordTimestamp(timestamp)
 	if call.expiries != nil {
 		return r.evaluateExpiries(call, p, timestamp, spaceCode)
 	}

@@ -155,10 +155,11 @@ func (a *attempt) listOtherKeys(matches func(participant) bool) (ranges []*wire.
 	return ranges
 }
 
-// admitAll returns nil once no participant can stamp a write at or below the commit timestamp.
+// admitAll returns nil once no participant can stamp a write at or below the commit timestamp, and none has used it.
 func (a *attempt) admitAll(ctx context.Context) (refusal *wire.Response) {
 	ranges := a.listOtherKeys(func(prepared participant) bool { return prepared.response.Timestamp != a.commitTimestamp })
-	if err := a.visitRanges(ctx, a.tenant(), ranges, &wire.Request{Operation: wire.Operation_OPERATION_ADMIT, After: a.commitTimestamp}); err != nil {
+	request := &wire.Request{Operation: wire.Operation_OPERATION_ADMIT, After: a.commitTimestamp, Attempt: &wire.Attempt{Id: a.request.Attempt.Id}}
+	if err := a.visitRanges(ctx, a.tenant(), ranges, request); err != nil {
 		return wire.ErrorResponse(err)
 	}
 	return nil

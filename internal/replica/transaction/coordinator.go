@@ -2,7 +2,7 @@
 //
 //  1. Begin. That leader notes the attempt in memory. No other leadership can commit it (X5).
 //  2. Prepare. Each shard validates its keys and ranges, and logs locks on them at a new timestamp (X2).
-//  3. Admit. The highest of those is the commit timestamp. Each shard with a lower one raises its high-water mark to it (X3).
+//  3. Admit. The highest of those is the commit timestamp. Each shard with a lower one raises its high-water mark to it, unless it has used it (X3).
 //  4. Decide. The primary key's leader logs the decision, with its own versions and the retry record. The client gets its answer.
 //  5. Resolve. The other shards log their versions and release their locks. Then the decision is removed.
 //
@@ -42,7 +42,7 @@ func (c *Coordinator) Execute(ctx context.Context, request *wire.Request) *wire.
 	}
 }
 
-// runAttempts repeats an attempt that could not wait for a lock.
+// runAttempts repeats an attempt that could not wait for a lock, or whose commit timestamp was in use.
 func (c *Coordinator) runAttempts(ctx context.Context, request *wire.Request, deadline time.Time) *wire.Response {
 	response := c.runAttempt(ctx, request, deadline, false)
 	for response.Code == wire.Code_CODE_LOCKED {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftproof/driftproof/internal/base/hlc"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/kvclient"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -184,5 +185,68 @@ func TestRepeatedFailureIsAboveTheWriteThatCausedIt(t *testing.T) {
 			require.Equal(f, wire.Code_CODE_CONDITION_FAILED, wire.CodeOf(err))
 			require.Greater(f, tenant.GetSessionTimestamp(), cause, "a failure precedes its cause")
 		}
+	})
+}
+
+// With equal clocks, the shards issue the same timestamps within a millisecond.
+func TestTransactionSharesItsTimestampWithNoWriteOfItsShards(t *testing.T) {
+	runTwoPhase(t, twoPhaseConfig, func(f *twoPhaseFixture) {
+		setClockOffsets(f.Nodes, 0)
+		f.Sleep(2 * time.Second)
+		timestamps := map[string][]hlc.Timestamp{}
+		f.runBesideCallers(12, func(tenant *kvclient.Tenant, callIndex int) {
+			prefixes := [][]string{{"a"}, {"z"}, {"a", "z"}}[callIndex%3]
+			var items []kvclient.TransactionItem
+			for _, prefix := range prefixes {
+				items = append(items, makePuts(fmt.Sprint(prefix, callIndex))...)
+			}
+			result, err := tenant.Transact(context.Background(), &kvclient.Transaction{Items: items})
+			require.NoError(f, err)
+			for _, prefix := range prefixes {
+				require.NotContains(f, timestamps[prefix], result.Timestamp, "two writes of a shard have one timestamp")
+				timestamps[prefix] = append(timestamps[prefix], result.Timestamp)
+			}
+		}, func() { f.Sleep(100 * time.Millisecond) })
+	})
+}
+
+func TestShardAdmitsNoTimestampThatItMayHaveUsed(t *testing.T) {
+	for name, change := range map[string]func(*twoPhaseFixture){
+		"same_leader": func(*twoPhaseFixture) {},
+		"new_leader":  func(f *twoPhaseFixture) { f.client.MustLead(f.tenant.ID, "z", f.Nodes[2]) },
+		"split":       func(f *twoPhaseFixture) { f.client.MustSplit(f.tenant.ID, "x") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runTwoPhase(t, twoPhaseConfig, func(f *twoPhaseFixture) {
+				a := f.beginAttempt()
+				a.prepare(makePutStep("z"))
+				a.prepare(makePutStep("a"))
+				a.commit = uint64(f.put("b"))
+				require.Equal(f, wire.Code_CODE_LOCKED, a.decide(), "two writes of a shard have one timestamp")
+				a.resolve("z", 0)
+
+				a = f.beginAttempt()
+				a.prepare(makePutStep("z"))
+				used := f.put("y")
+				change(f)
+				require.Equal(f, wire.Code_CODE_LOCKED, f.client.Do(&wire.Request{
+					Operation: wire.Operation_OPERATION_ADMIT, TenantId: uint64(f.tenant.ID), Key: []byte("z"), After: uint64(used), Attempt: a.request.Attempt,
+				}).Code, "two writes of a shard have one timestamp")
+				a.resolve("z", 0)
+			})
+		})
+	}
+}
+
+// The timestamps that a fast leader accepts from a client reach all tenants of its shard, and through them the slower leaders.
+func TestFutureReadDelaysNoRequestOnASlowerLeader(t *testing.T) {
+	runTwoPhase(t, twoPhaseConfig, func(f *twoPhaseFixture) {
+		f.get("a", kvclient.ReadOptions{At: kvclient.Explicit(f.Now().Add(2 * time.Second).Timestamp())})
+		tenant, startedAt := f.openTenant(), f.now
+		for _, key := range []string{"b", "z"} {
+			_, err := tenant.Write(context.Background(), kvclient.Write{Key: []byte(key)})
+			require.NoError(f, err)
+		}
+		require.Less(f, f.now-startedAt, maxOffset, "a read at a future time delayed another session")
 	})
 }
