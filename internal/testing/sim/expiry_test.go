@@ -14,6 +14,7 @@ import (
 	"github.com/driftproof/driftproof/internal/kvclient"
 	"github.com/driftproof/driftproof/internal/storage/mvcc"
 	"github.com/driftproof/driftproof/internal/testing/history"
+	"github.com/driftproof/driftproof/internal/testing/knownissue"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -265,5 +266,26 @@ func TestBacklogOfExpiriesDelaysNoOtherShard(t *testing.T) {
 		requireTimelyExpiry(c, tenant, "key", later, 500*time.Millisecond)
 		require.True(c, hasKeys(), "the backlog was too short to compete")
 		c.WaitUntil("all keys expire", func() bool { return !hasKeys() })
+	})
+}
+
+func TestTTLDoesNotGrowByTheLeadOfTheTimestamps(t *testing.T) {
+	const lead = 20 * time.Second
+	runScenarioWithSeeds(t, 1, Config{CommonClockError: lead}, func(c *Cluster) {
+		client, tenant, _ := createTenantWithKey(c)
+		for _, offset := range []time.Duration{lead, 0} {
+			setClockOffsets(c.Nodes, offset)
+			restartAfterPowerLoss(c)
+			client.MustPut(tenant, "key")
+		}
+		c.Sleep(80 * time.Second)
+		handle, key := client.openTenant(tenant), []byte("unrecorded")
+		version, err := handle.Write(context.Background(), kvclient.Write{Key: key, Expiry: kvclient.Expiry{TTL: time.Second, HasTTL: true}})
+		require.NoError(c, err)
+		require.Greater(c, version.Sub(c.Now().Timestamp()), 2*maxExpiryDelay)
+		c.Sleep(time.Second + maxExpiryDelay)
+		_, err = handle.Get(context.Background(), key, kvclient.ReadOptions{})
+		require.Equal(knownissue.ExpectFailure(t), wire.Code_CODE_KEY_NOT_FOUND, wire.CodeOf(err))
+		c.Sleep(lead)
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/driftproof/driftproof/internal/base/hlc"
 	"github.com/driftproof/driftproof/internal/base/task"
 	"github.com/driftproof/driftproof/internal/kvclient"
+	"github.com/driftproof/driftproof/internal/testing/knownissue"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -177,5 +178,20 @@ func TestStuckLockBlocksNoOtherKeyOfAWaitingTransaction(t *testing.T) {
 		f.put("y")
 		require.Less(f, f.now-startedAt, time.Second, "a stuck lock blocked another key")
 		wait()
+	})
+}
+
+func TestStuckLockStopsNoCleanupOfOtherKeys(t *testing.T) {
+	runTwoPhase(t, Config{NodeCount: 9, RepairDelay: time.Hour, Retention: 2 * time.Second}, func(f *twoPhaseFixture) {
+		primaryNodes := f.separateShards()
+		a := f.prepareBoth()
+		f.Partition(primaryNodes...)
+		f.Sleep(2 * time.Second)
+		for range 15 {
+			f.put("y")
+			f.Sleep(time.Second)
+		}
+		watermark := a.send(&wire.Request{Operation: wire.Operation_OPERATION_READ_TIMESTAMP, Key: []byte("y")}).Watermark
+		require.Greater(knownissue.ExpectFailure(t), watermark, a.commit)
 	})
 }
