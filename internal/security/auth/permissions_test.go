@@ -22,12 +22,12 @@ var unrestrictedFields = map[protoreflect.Name]string{
 		request_id first_attempt is_first_attempt condition expected_timestamp checks_fence_first
 		require_quorum allow_lease allow_follower max_value_bytes history_before
 		omit_other_nodes end_key limit since reverse keys_only usage_only with_checksums with_all_deletes
-		checked_keys reader_id hold_ms poll evidence ignores_watermark expiry accepts_expiries keeps_later_writes describes_leader read_timestamp ranges tenant_created_at
+		checked_keys reader_id hold_ms drains_locks poll evidence ignores_watermark expiry accepts_expiries keeps_later_writes describes_leader read_timestamp ranges tenant_created_at
 		resolved`, // authorizeRequest clears resolved for a tenant's token.
 	"TransactionStep":       "operation key value condition expected_timestamp expiry is_read addition",
 	"Addition":              "amount floor",
 	"KeyRange":              "start end",
-	"Attempt":               "id primary_key commit_timestamp is_out_of_order failed_step", // Only a node may set Request.attempt.
+	"Attempt":               "id primary_key commit_timestamp is_out_of_order has_locks failed_step", // Only a node may set Request.attempt.
 	"Expiry":                "ttl_ms timestamp",
 	"Poll":                  "wait_ms max_bytes is_initial_scan spans_tenants is_short_page", // findRequestAccess restricts spans_tenants.
 	"Evidence":              "lineage_id applied_timestamp timestamp",
