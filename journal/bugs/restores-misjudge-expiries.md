@@ -1,7 +1,7 @@
 # Some restores dropped unexpired keys, and others wrote expired ones
 
 **Found** by independent models. While timestamps were an hour ahead, a rollback deleted a key that had 30 minutes left, and a tenant's restore omitted it.
-`restore DIR --tenant` served 97,000 of 100,000 expired keys for up to 20 s, and so would an import.
+`restore DIR --tenant` served 97,000 of 100,000 expired keys for up to 20 s, and so would an import. A repeated restore served 180,000 keys that had expired since its first attempt.
 
 **Cause.** The loader compared expiries with the restore's `first_attempt`. That is a timestamp and no wall clock, it was 0 for one kind of restore, and it stood still in a resumed one.
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -13,6 +14,8 @@ import (
 )
 
 const newClusterHint = "Restore into a new cluster: stop the nodes, empty their data directories, start them and run 'driftproof init'"
+
+const maxListedRefusalCount = 10
 
 // clusterRun numbers the catalog steps of the restore of a whole cluster. Every process that continues it sends the same steps.
 type clusterRun struct {
@@ -56,16 +59,16 @@ func (r *Run) restoreCluster(ctx context.Context) error {
 		return r.describeInterruption(err)
 	}
 	// The settings precede the last step, after which the restore cannot be repeated.
-	settingsError := c.applySettings(ctx)
-	if ctx.Err() != nil {
-		return r.describeInterruption(context.Cause(ctx))
+	refusals, err := c.applySettings(ctx)
+	if err != nil {
+		return r.describeInterruption(err)
 	}
 	if err := c.commitStep(ctx, &wire.RestoreRequest{IsLast: true}); err != nil {
 		return r.describeInterruption(err)
 	}
-	if settingsError != nil {
-		return fmt.Errorf("%w\nAll data is restored, but not all settings. Set them with "+
-			"'driftproof cluster set-retention', 'driftproof tenant set-retention' and 'driftproof tenant set-limit'", settingsError)
+	if len(refusals) > 0 {
+		return fmt.Errorf("%w\nAll data is restored, but the cluster has refused %d settings. Set them with "+
+			"'driftproof cluster set-retention', 'driftproof tenant set-retention' and 'driftproof tenant set-limit'", errors.Join(refusals[:min(len(refusals), maxListedRefusalCount)]...), len(refusals))
 	}
 	return nil
 }
@@ -148,30 +151,31 @@ func (c *clusterRun) loadTenants(ctx context.Context) error {
 	return nil
 }
 
-// applySettings follows the names, because only a named tenant can have a limit.
-func (c *clusterRun) applySettings(ctx context.Context) error {
-	commitChange := func(change *wire.ChangeSettingsRequest) error {
+// applySettings follows the names, because only a named tenant can have a limit. It continues after the refusals that a repeat would meet again.
+func (c *clusterRun) applySettings(ctx context.Context) (refusals []error, err error) {
+	commitChange := func(subject string, change *wire.ChangeSettingsRequest) {
+		if err != nil {
+			return
+		}
 		change.IsFromRestore = true
-		return c.call(ctx, func(ctx context.Context) error { return c.config.Session.ChangeSettings(ctx, change) })
+		switch cause := c.call(ctx, func(ctx context.Context) error { return c.config.Session.ChangeSettings(ctx, change) }); wire.CodeOf(cause) {
+		case wire.Code_CODE_OK, wire.Code_CODE_TENANT_NOT_FOUND: // The tenant is not restored, or has been deleted since.
+		case wire.Code_CODE_INVALID_ARGUMENT, wire.Code_CODE_CONDITION_FAILED, wire.Code_CODE_LIMIT_EXCEEDED:
+			refusals = append(refusals, fmt.Errorf("%s: %w", subject, cause))
+		default:
+			err = fmt.Errorf("%s: %w", subject, cause)
+		}
 	}
 	if retention := c.source.Settings.GetRetentionNs(); retention != 0 {
-		if err := commitChange(&wire.ChangeSettingsRequest{Change: &wire.ChangeSettingsRequest_RetentionNs{RetentionNs: retention}}); err != nil {
-			return err
-		}
+		commitChange("the cluster's retention", &wire.ChangeSettingsRequest{Change: &wire.ChangeSettingsRequest_RetentionNs{RetentionNs: retention}})
 	}
 	for _, record := range c.source.Settings.GetTenantRetentions() {
-		err := commitChange(&wire.ChangeSettingsRequest{Change: &wire.ChangeSettingsRequest_TenantRetention{
+		commitChange(fmt.Sprintf("the retention of tenant ID %d", record.TenantId), &wire.ChangeSettingsRequest{Change: &wire.ChangeSettingsRequest_TenantRetention{
 			TenantRetention: &wire.TenantRetentionChange{TenantId: record.TenantId, RetentionNs: record.RetentionNs},
 		}})
-		if err != nil && wire.CodeOf(err) != wire.Code_CODE_TENANT_NOT_FOUND {
-			return fmt.Errorf("the retention of tenant ID %d: %w", record.TenantId, err)
-		}
 	}
 	for _, limit := range c.source.Settings.GetLimits() {
-		err := commitChange(limit.NewChange(limit.TenantId).NewRequest())
-		if err != nil && wire.CodeOf(err) != wire.Code_CODE_TENANT_NOT_FOUND { // The tenant is not restored, or has been deleted since.
-			return fmt.Errorf("tenant ID %d: %w", limit.TenantId, err)
-		}
+		commitChange(fmt.Sprintf("the limits of tenant ID %d", limit.TenantId), limit.NewChange(limit.TenantId).NewRequest())
 	}
-	return nil
+	return refusals, err
 }
