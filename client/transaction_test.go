@@ -236,7 +236,6 @@ func (c slowConnection) Write(data []byte) (int, error) {
 	return c.Conn.Write(data)
 }
 
-// One round trip for each counter would take twice the default timeout.
 func TestTransactionReadsTheExpiryOfItsOwnWrite(t *testing.T) {
 	tenant := createTenantWithKeys(t)
 	written, err := tenant.Put(t.Context(), []byte("sum"), []byte("1"), client.TTL(time.Hour))
@@ -279,6 +278,7 @@ func TestCanceledTransactionReportsItsContext(t *testing.T) {
 	require.ErrorIs(t, err, context.Canceled)
 }
 
+// One round trip for each counter would take twice the default timeout.
 func TestRepeatReturnsManyCountersOverSlowConnection(t *testing.T) {
 	store, err := client.Connect(t.Context(), getEndpoints(), client.WithDialer(func(ctx context.Context, address string) (net.Conn, error) {
 		connection, err := (&net.Dialer{}).DialContext(ctx, "tcp", address)

@@ -49,6 +49,15 @@ func (c cursor) encode() string {
 	return pageToken{timestamp: base, tenant: c.tenant, position: c.segments.appendEncoded(position, base)}.encode(cursorChecksumSeed)
 }
 
+// checkCursorLength refuses to give out a cursor that no request would accept, so that the consumer keeps its previous one.
+func checkCursorLength(text string) error {
+	if len(text) <= MaxTokenLength {
+		return nil
+	}
+	return wire.Errorf(wire.Code_CODE_TOO_LARGE, "the cursor lists the bounds of the keys' shards, and would have %d bytes; the limit is %d, "+
+		"so select fewer keys, or divide the last cursor into partitions", len(text), MaxTokenLength)
+}
+
 // decodeCursor accepts white space and a byte order mark around text, which is usually kept in a file.
 func decodeCursor(text string) (c cursor, err error) {
 	if len(text) > MaxTokenLength {

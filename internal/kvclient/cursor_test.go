@@ -3,6 +3,7 @@ package kvclient
 import (
 	"context"
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -87,4 +88,30 @@ func TestPageTokenAndCursorAreNotInterchangeable(t *testing.T) {
 		_, err := tenant.ScanPage(t.Context(), query, ReadOptions{})
 		requireCode(t, wire.Code_CODE_INVALID_ARGUMENT, err)
 	}
+}
+
+func TestNoCursorExceedsTheLimitOfARequest(t *testing.T) {
+	cluster, tenant := newTenant(t)
+	for index := range 220 {
+		cluster.splitShard(1, fmt.Sprintf("%04000d", index))
+	}
+	cluster.intercept = func(request *wire.Request) *wire.Response {
+		if request.Evidence == nil {
+			return nil
+		}
+		shard := cluster.findShard(1, string(request.Key)).route.Shard
+		response := &wire.Response{Timestamp: 1000, Evidence: &wire.Evidence{LineageId: shard.ShardId, Timestamp: 1000}}
+		if request.Operation == wire.Operation_OPERATION_SCAN && len(shard.EndKey) > 0 {
+			response.ResumeKey = keyspace.Key(shard.EndKey).UserKey()
+		}
+		return response
+	}
+	tenant = cluster.newSession().Tenant(tenant.name, 0)
+	err := tenant.Watch(t.Context(), WatchQuery{}, Consumer{Deliver: func([]Event) error { return errors.New("the watch has a cursor") }})
+	requireCode(t, wire.Code_CODE_TOO_LARGE, err)
+	var page Page
+	for err = nil; err == nil; require.Empty(t, len(page.Cursor)) {
+		page, err = tenant.ScanPage(t.Context(), ScanQuery{WithCursor: true, PageToken: page.NextPageToken}, ReadOptions{})
+	}
+	requireCode(t, wire.Code_CODE_TOO_LARGE, err)
 }

@@ -217,6 +217,9 @@ func (t *Tenant) ScanPage(ctx context.Context, query ScanQuery, options ReadOpti
 	} else {
 		page.NextPageToken = pageToken{timestamp: page.Timestamp, tenant: tenant, position: cursors.encodePosition(response.ResumeKey, page.Timestamp)}.encode(digest)
 	}
+	if err := checkCursorLength(page.Cursor + page.NextPageToken); err != nil {
+		return Page{}, err
+	}
 	return page, nil
 }
 

@@ -61,6 +61,11 @@ type Consumer struct {
 	Reserve func(byteCount int64) (release func(), err error)
 	// ReserveTasks, unless it is nil, accounts for byteCount bytes of polls in place of the previous ones. An error ends the watch.
 	ReserveTasks func(byteCount int64) error
+	// CheckRetry, unless it is nil, precedes the repeat of a failed poll. An error ends the watch.
+	CheckRetry func() error
+	// IsBuffered says that Deliver returns before the events are handled. Resolved events are then also spaced by bytes,
+	// because a buffer fills within one interval, and a slow reader would find no cursor in it.
+	IsBuffered bool
 }
 
 func checkDuration(name string, value, low, high time.Duration) error {

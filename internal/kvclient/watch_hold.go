@@ -12,8 +12,12 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// renewalsPerHold is how often a watch replaces its snapshot within the duration of its hold.
-const renewalsPerHold = 4
+const (
+	// renewalsPerHold is how often a watch replaces its snapshot within the duration of its hold.
+	renewalsPerHold = 4
+	// maxRenewalTimeout lets a renewal wait behind the watch's pages on a slow link.
+	maxRenewalTimeout = 2 * time.Minute
+)
 
 // watchHold keeps an ordinary snapshot behind a watch, and leaves it to expire when the watch ends.
 // A connection's buffers hide a consumer's stall, so the snapshot passes a cursor only a whole duration after its delivery.
@@ -29,18 +33,59 @@ type watchHold struct {
 	pending    []hlc.Timestamp
 	renewAt    time.Time
 	isRenewing bool
+	// keepsFirst is set until the first renewal if the first snapshot holds cursors of an earlier stream. It is then left to expire.
+	keepsFirst bool
 	err        error
 }
 
-// start replaces the snapshot that the cursor names, if any, by one at timestamp.
-func (h *watchHold) start(ctx context.Context, timestamp hlc.Timestamp) (err error) {
-	h.pending, h.renewAt = slices.Repeat([]hlc.Timestamp{timestamp}, renewalsPerHold), h.session.db.runtime.Now().Add(h.duration/renewalsPerHold)
-	h.snapshotID, err = h.replaceSnapshot(ctx, h.snapshotID, timestamp)
+// start holds timestamp, and continues the snapshot that the cursor names. A stream may have been reopened from a later cursor than its consumer has saved.
+func (h *watchHold) start(ctx context.Context, timestamp hlc.Timestamp) error {
+	previous, err := h.findSnapshot(ctx)
+	if err != nil {
+		return err
+	}
+	interval, now := h.duration/renewalsPerHold, h.session.Timestamp()
+	lowest, firstInterval := timestamp, interval
+	if previous.ID != 0 {
+		lowest = min(previous.Timestamp, timestamp)
+	}
+	// The cursor has no times of delivery. A consumer that keeps up got each cursor at about its timestamp.
+	computeHeld := func(delay time.Duration) hlc.Timestamp { return min(max(lowest, now.Add(delay-h.duration)), timestamp) }
+	// One that lags may need the previous snapshot until it expires. Before its renewal is due, an equal one replaces it, so that few are left.
+	// A snapshot that lasts much longer is that of a longer hold.
+	held, replacedID := computeHeld(0), uint64(0)
+	if untilRenewal := previous.ExpiresAt.Sub(now) - h.duration; untilRenewal > 0 && untilRenewal < 2*interval {
+		held, replacedID, firstInterval = lowest, previous.ID, untilRenewal
+	}
+	h.renewAt = h.session.db.runtime.Now().Add(firstInterval)
+	for index := range renewalsPerHold {
+		h.pending = append(h.pending, computeHeld(firstInterval+time.Duration(index)*interval))
+	}
+	h.keepsFirst = held < timestamp
+	h.snapshotID, err = h.replaceSnapshot(ctx, replacedID, held, h.duration+firstInterval)
+	if wire.CodeOf(err) == wire.Code_CODE_BELOW_WATERMARK && held < timestamp { // The previous snapshot has just ended.
+		h.snapshotID, err = h.replaceSnapshot(ctx, 0, timestamp, h.duration+firstInterval)
+	}
+	if wire.CodeOf(err) == wire.Code_CODE_TENANT_NOT_FOUND { // Only the event of its deletion remains.
+		return nil
+	}
 	return err
 }
 
-func (h *watchHold) replaceSnapshot(ctx context.Context, previousID uint64, timestamp hlc.Timestamp) (id uint64, err error) {
-	snapshot, err := h.session.createSnapshot(ctx, h.tenant, h.duration+h.duration/renewalsPerHold, Explicit(timestamp), false)
+// findSnapshot returns the zero value unless the snapshot with snapshotID exists. It raises the session's timestamp to the present.
+func (h *watchHold) findSnapshot(ctx context.Context) (Snapshot, error) {
+	if h.snapshotID == 0 {
+		return Snapshot{}, nil
+	}
+	snapshots, err := h.session.listSnapshots(ctx, h.tenant)
+	if index := slices.IndexFunc(snapshots, func(s Snapshot) bool { return s.ID == h.snapshotID && s.TenantID == h.tenant }); index >= 0 {
+		return snapshots[index], nil
+	}
+	return Snapshot{}, err
+}
+
+func (h *watchHold) replaceSnapshot(ctx context.Context, previousID uint64, timestamp hlc.Timestamp, ttl time.Duration) (id uint64, err error) {
+	snapshot, err := h.session.createSnapshot(ctx, h.tenant, ttl, Explicit(timestamp), false)
 	if err != nil {
 		return previousID, err
 	}
@@ -57,20 +102,24 @@ func (h *watchHold) advance(ctx context.Context, timestamp hlc.Timestamp, now ti
 	if !h.isRenewing && !now.Before(h.renewAt) {
 		h.isRenewing = true
 		previousID, held := h.snapshotID, h.pending[0]
+		if h.keepsFirst {
+			previousID = 0
+		}
 		h.tasks.Go(func() { h.renew(ctx, previousID, held, timestamp, now) })
 	}
 	return h.snapshotID, h.err
 }
 
 func (h *watchHold) renew(ctx context.Context, previousID uint64, held, next hlc.Timestamp, startedAt time.Time) {
-	ctx, cancel := h.session.db.runtime.WithTimeout(ctx, wire.DefaultTimeout)
+	ctx, cancel := h.session.db.runtime.WithTimeout(ctx, min(max(h.duration/renewalsPerHold, wire.DefaultTimeout), maxRenewalTimeout))
 	defer cancel()
-	id, err := h.replaceSnapshot(ctx, previousID, held)
+	id, err := h.replaceSnapshot(ctx, previousID, held, h.duration+h.duration/renewalsPerHold)
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.snapshotID, h.isRenewing = id, false
+	h.isRenewing = false
 	switch code := wire.CodeOf(err); {
 	case err == nil:
+		h.snapshotID, h.keepsFirst = id, false
 		h.pending, h.renewAt = append(h.pending[1:], next), startedAt.Add(h.duration/renewalsPerHold)
 	case code == wire.Code_CODE_BELOW_WATERMARK: // The snapshot has expired during a stall, which the watch may have survived.
 		h.pending = append(h.pending[1:], next)

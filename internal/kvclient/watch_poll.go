@@ -10,6 +10,7 @@ import (
 	"github.com/driftproof/driftproof/internal/base/hlc"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/base/task"
+	"github.com/driftproof/driftproof/internal/kvclient/router"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -100,6 +101,11 @@ func (w *watcher) makeRequest(part *watchPart, plan pollPlan) *wire.Request {
 	return request
 }
 
+// contextWithoutDeadline still ends with its parent. It keeps the deadline of a whole watch from becoming the timeout of one poll.
+type contextWithoutDeadline struct{ context.Context }
+
+func (contextWithoutDeadline) Deadline() (time.Time, bool) { return time.Time{}, false }
+
 // startPoll sends the next poll of part, or queues the part for a page.
 func (w *watcher) startPoll(ctx context.Context, part *watchPart, delay pollDelay) {
 	plan, runtime := part.planPoll(), w.session.db.runtime
@@ -112,7 +118,12 @@ func (w *watcher) startPoll(ctx context.Context, part *watchPart, delay pollDela
 	}
 	w.pollCount++
 	request, refusedBytes := w.makeRequest(part, plan), part.refusedBytes
-	ctx, part.cancelPoll = runtime.WithTimeout(ctx, delay.duration+time.Duration(request.Poll.WaitMs)*time.Millisecond+wire.DefaultTimeout)
+	timeout := time.Duration(request.Poll.WaitMs)*time.Millisecond + wire.DefaultTimeout
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && deadline.Sub(runtime.Now()) > delay.duration+timeout {
+		ctx = contextWithoutDeadline{ctx}
+	}
+	// A response that is late only because it waits for a slow link is kept, since its repeat would queue behind it.
+	ctx, part.cancelPoll = context.WithCancel(router.WithIdleTimeout(ctx, router.IdleTimeout{Duration: timeout, GetProgressTime: func() time.Time { return time.Time{} }}))
 	w.tasks.Go(func() {
 		if delay.isAligned { // The request sees a cancellation.
 			_ = runtime.WaitForTick(ctx, delay.duration)

@@ -10,8 +10,12 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// resolvedPerInterval is the most resolved events in a progress interval.
-const resolvedPerInterval = 4
+const (
+	// resolvedPerInterval is the most resolved events in a progress interval, apart from those of Consumer.IsBuffered.
+	resolvedPerInterval = 4
+	// Those follow the result that reaches minBytesPerCursor, or bytesPerCursorByte times the length of a longer cursor.
+	minBytesPerCursor, bytesPerCursorByte = 64 << 10, 8
+)
 
 // watcher runs one watch. The caller's task owns its state and calls the consumer, and each poll has a task of its own.
 // A part's next poll starts only after its events have been delivered, so a slow consumer is a slow poller, and no node queues for it.
@@ -39,6 +43,8 @@ type watcher struct {
 	// nextResolvedAt is the earliest time of the next one, which is due if hasResults is set.
 	nextResolvedAt time.Time
 	hasResults     bool
+	// bytesUntilResolved counts the items down to the next resolved event of Consumer.IsBuffered.
+	bytesUntilResolved int
 
 	// These are reused by each batch of results.
 	batch  []pollResult
@@ -128,10 +134,11 @@ func (w *watcher) deliverEvents(ctx context.Context) error {
 	for {
 		if now := runtime.Now(); w.hasResults && !now.Before(w.nextResolvedAt) {
 			if err := w.addResolved(ctx, now); err != nil {
+				releaseResults(w.batch)
 				return describeEnd(ctx, err)
 			}
 			stopWaiting()
-			waiting = ctx
+			waiting, w.hasResults, w.nextResolvedAt = ctx, false, now.Add(w.query.ProgressInterval/resolvedPerInterval)
 		} else if w.hasResults && waiting == ctx {
 			waiting, stopWaiting = runtime.WithTimeout(ctx, w.nextResolvedAt.Sub(now))
 		}
@@ -212,9 +219,17 @@ func (w *watcher) receiveResults(waiting, retrying context.Context) (err error) 
 				return err
 			}
 			w.advancePart(result)
+			if err := w.resolveByBytes(retrying, response.Items); err != nil {
+				return err
+			}
 		case !isTransient(response.Code) || retrying.Err() != nil || w.session.db.router.IsClosed():
 			return response.Err()
 		default:
+			if w.consumer.CheckRetry != nil {
+				if err := w.consumer.CheckRetry(); err != nil {
+					return err
+				}
+			}
 			// A page's slot is not kept for a shard that does not answer. After a refusal, a small poll would only take the page's share of a rate limit.
 			part.needsPage = part.needsPage && response.Code == wire.Code_CODE_OVERLOADED
 			w.ready = append(w.ready, readyPart{part, pollDelay{duration: part.backoff.Get()/2 + task.RandomDuration(w.session.db.runtime, part.backoff.Get())}})
@@ -222,6 +237,20 @@ func (w *watcher) receiveResults(waiting, retrying context.Context) (err error) 
 		}
 	}
 	return nil
+}
+
+// resolveByBytes follows the events of items.
+func (w *watcher) resolveByBytes(ctx context.Context, items []*wire.Item) error {
+	if !w.consumer.IsBuffered || len(items) == 0 {
+		return nil
+	}
+	for _, item := range items {
+		w.bytesUntilResolved -= item.MeasureMemory()
+	}
+	if w.bytesUntilResolved > 0 {
+		return nil
+	}
+	return w.addResolved(ctx, w.session.db.runtime.Now())
 }
 
 func isTransient(code wire.Code) bool {
@@ -275,9 +304,10 @@ func (w *watcher) addResolved(ctx context.Context, now time.Time) (err error) {
 	if w.hold != nil {
 		position.holdID, err = w.hold.advance(ctx, position.segments.getLowestTimestamp(), now)
 	}
-	w.resolved, w.hasResults, w.nextResolvedAt = lowest, false, now.Add(w.query.ProgressInterval/resolvedPerInterval)
-	w.events = append(w.events, Event{Type: EventResolved, Timestamp: lowest, Cursor: position.encode()})
-	return err
+	w.resolved = lowest
+	text := position.encode()
+	w.events, w.bytesUntilResolved = append(w.events, Event{Type: EventResolved, Timestamp: lowest, Cursor: text}), max(minBytesPerCursor, bytesPerCursorByte*len(text))
+	return cmp.Or(err, checkCursorLength(text))
 }
 
 func (w *watcher) deliverDeletion() error {

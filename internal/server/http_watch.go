@@ -128,8 +128,8 @@ func (s *lineStream) write(lines []byte, timeout time.Duration) error {
 		header.Set("X-Accel-Buffering", "no")
 		header.Set("Cache-Control", "no-store, no-transform")
 	}
-	s.setDeadline(timeout)
 	for piece := range slices.Chunk(lines, watchPieceBytes) {
+		s.setDeadline(timeout)
 		if _, err := s.writer.Write(piece); err != nil {
 			return err
 		}

@@ -33,6 +33,8 @@ type Config struct {
 	GetDB func() (*kvclient.DB, error)
 	// CheckReady returns why the node should get no traffic, or nil. It answers /readyz and the gRPC health service.
 	CheckReady func() error
+	// CheckUsable, unless it is nil, fails while the node is cut off from the cluster. A failed poll then ends its watch, which another node can serve.
+	CheckUsable func() error
 	// Closing is closed shortly before the servers stop. HTTP responses then close their connections, and streams end. It may be nil.
 	Closing <-chan struct{}
 	// GetNodeID selects the node of a profile that names none.

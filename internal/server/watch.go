@@ -88,7 +88,8 @@ func serveWatch(ctx context.Context, config *Config, memory *callMemory, request
 		return err
 	}
 	memory.releaseExcess(0) // A watch never ends, so it keeps none of the memory for requests.
-	consumer := kvclient.Consumer{Reserve: polls.reserve, ReserveTasks: reserveTasks, Deliver: func(events []kvclient.Event) error {
+	memory.connection.LimitUnsentBytes(watchChunkBytes)
+	consumer := kvclient.Consumer{Reserve: polls.reserve, ReserveTasks: reserveTasks, CheckRetry: config.CheckUsable, IsBuffered: true, Deliver: func(events []kvclient.Event) error {
 		isSending.Store(true)
 		defer isSending.Store(false)
 		defer admission.WatchTransfer(stream.getSentBytes, polls.isNeeded, stream.abort)()

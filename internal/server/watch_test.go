@@ -3,11 +3,14 @@ package server
 import (
 	"bufio"
 	"context"
+	"encoding/json"
 	"math"
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -105,5 +108,52 @@ func TestStalledHTTP2WatchEndsNoOtherCallOfItsConnection(t *testing.T) {
 	lines := bufio.NewScanner(idle.Body)
 	for endAt := time.Now().Add(time.Second); time.Now().Before(endAt); {
 		require.True(t, lines.Scan())
+	}
+}
+
+// isolatedCaller is backlogCaller until isIsolated is set, and then reaches no node.
+type isolatedCaller struct{ isIsolated atomic.Bool }
+
+func (c *isolatedCaller) Call(ctx context.Context, address string, request *wire.Request) (*wire.Response, error) {
+	if c.isIsolated.Load() {
+		return &wire.Response{Code: wire.Code_CODE_UNAVAILABLE}, nil
+	}
+	return backlogCaller{}.Call(ctx, address, request)
+}
+
+func TestWatchEndsOnANodeThatIsCutOff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const outageDuration = time.Minute
+		caller, startedAt := &isolatedCaller{}, time.Now()
+		config := newCallerConfig(caller)
+		config.Watches, config.CheckUsable = &diagnosis.WatchMetrics{}, func() error {
+			if time.Since(startedAt) < outageDuration { // Until then only the shard is unavailable.
+				return nil
+			}
+			return wire.Errorf(wire.Code_CODE_UNAVAILABLE, "the node is cut off")
+		}
+		time.AfterFunc(time.Second, func() { caller.isIsolated.Store(true) })
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		recorder := httptest.NewRecorder()
+		NewHTTPHandler(config).ServeHTTP(recorder, httptest.NewRequestWithContext(ctx, "POST", "/v1/tenants/t/watch", strings.NewReader(`{"since": "1"}`)))
+		require.WithinRange(t, time.Now(), startedAt.Add(outageDuration), startedAt.Add(outageDuration+10*time.Second))
+		require.Contains(t, recorder.Body.String(), `{"type":"error","code":"unavailable","message":"the node is cut off"}`)
+		time.Sleep(time.Minute) // A directory refresh must end before virtual time stops.
+	})
+}
+
+func TestBacklogOfAStreamHasACursorAfterEachPage(t *testing.T) {
+	server := httptest.NewServer(NewHTTPHandler(newBacklogConfig()))
+	defer server.Close()
+	response, err := http.Post(server.URL+"/v1/tenants/t/watch", "", strings.NewReader(`{"since": "1", "key": "YnVzeQ==", "progress_interval": "10s"}`))
+	require.NoError(t, err)
+	defer response.Body.Close()
+	decoder, previousType := json.NewDecoder(response.Body), ""
+	for range 10 {
+		var event struct{ Type string }
+		require.NoError(t, decoder.Decode(&event))
+		require.Contains(t, []string{previousType, event.Type}, "resolved")
+		previousType = event.Type
 	}
 }

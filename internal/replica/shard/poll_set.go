@@ -7,12 +7,13 @@ import (
 
 	"github.com/driftproof/driftproof/internal/base/hlc"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
-	"github.com/driftproof/driftproof/internal/wire"
 )
 
 const (
 	// maxBucketLength bounds the waiting polls that one write is compared with, in each of its three buckets.
 	maxBucketLength = 1024
+	// maxExcessWait bounds the wait of each further poll, which no write resumes.
+	maxExcessWait = time.Second
 	// pollResponseMargin is the part of a poll's timeout that it does not wait for.
 	pollResponseMargin = 100 * time.Millisecond
 )
@@ -37,8 +38,9 @@ type pollBucket struct {
 
 type pollWait struct {
 	bucket pollBucket
-	// until is 0 unless the poll is in its bucket.
-	until time.Duration
+	// until is 0 unless the poll waits, which it does in its bucket unless isExcess is set.
+	until    time.Duration
+	isExcess bool
 }
 
 // openPolls requires that the replica leads.
@@ -72,13 +74,15 @@ func (s *pollSet) startWait(p *poll, now time.Duration) {
 	} else if key, isSuccessor := bytes.CutSuffix(request.EndKey, []byte{0}); isSuccessor && bytes.Equal(key, request.Key) {
 		bucket.keyHash = hashKey(bucket.tenant, key)
 	}
-	if len(s.buckets[bucket]) >= maxBucketLength {
-		call.Finish(wire.Refusef(wire.Code_CODE_OVERLOADED, "%d watches of this key, or of this tenant's ranges, wait on shard %d already", maxBucketLength, s.view.Shard))
-		return
+	duration, isExcess := time.Duration(request.Poll.WaitMs)*time.Millisecond, len(s.buckets[bucket]) >= maxBucketLength
+	if isExcess {
+		duration = min(duration, maxExcessWait)
+	} else {
+		s.buckets[bucket] = append(s.buckets[bucket], p)
 	}
 	call.poll, p.mayWait = p, false
-	p.wait = pollWait{bucket: bucket, until: max(min(now+time.Duration(request.Poll.WaitMs)*time.Millisecond, call.Deadline-pollResponseMargin), 1)}
-	s.waiting, s.buckets[bucket] = append(s.waiting, p), append(s.buckets[bucket], p)
+	p.wait = pollWait{bucket: bucket, until: max(min(now+duration, call.Deadline-pollResponseMargin), 1), isExcess: isExcess}
+	s.waiting = append(s.waiting, p)
 }
 
 // removeFromBucket ends the wait of the polls in bucket that remove selects.
@@ -105,7 +109,9 @@ func (s *pollSet) removeWaiting(remove func(*poll) bool) {
 	}
 	s.waiting = slices.DeleteFunc(s.waiting, func(p *poll) bool {
 		if p.wait.until != 0 && remove(p) {
-			s.removeFromBucket(p.wait.bucket, func(other *poll) bool { return other == p })
+			if p.wait.until = 0; !p.wait.isExcess {
+				s.removeFromBucket(p.wait.bucket, func(other *poll) bool { return other == p })
+			}
 		}
 		return p.wait.until == 0
 	})
@@ -121,7 +127,9 @@ func (l *leadership) resumePoll(p *poll, emptyUntil hlc.Timestamp) {
 func (l *leadership) endWaits(emptyUntil hlc.Timestamp, matches func(*poll) bool) {
 	l.polls.removeWaiting(func(p *poll) bool {
 		isMatch := matches(p)
-		if isMatch {
+		if isMatch && p.wait.isExcess { // It has not been compared with the writes.
+			l.resumePoll(p, 0)
+		} else if isMatch {
 			l.resumePoll(p, emptyUntil)
 		}
 		return isMatch

@@ -11,6 +11,9 @@ import (
 // tenantBoundaryShare is how far from the middle, as a share of the span's size, a tenant boundary is preferred.
 const tenantBoundaryShare = 0.15
 
+// keptSplitKeyBytes is the length to which a split key is cut, if that still separates its neighbours. Routes and cursors list it.
+const keptSplitKeyBytes = 64
+
 // FindSplitKey returns a key near the middle of span by size, with stored keys on both sides of it,
 // or nil if span has fewer than two keys. It reads span's keys twice, and none of its large values.
 func (i spanInspector) FindSplitKey(span keyspace.Span) (splitKey keyspace.Key, err error) {
@@ -42,12 +45,21 @@ func (i spanInspector) FindSplitKey(span keyspace.Span) (splitKey keyspace.Key, 
 				if previousKey = appendUserKey(previousKey[:0], previous); bytes.HasPrefix(previousKey, candidate.UserKey()) {
 					return // Both keys are in one group (A2).
 				}
+				candidate = candidate[:min(len(candidate), keyspace.PrefixBytes+max(keptSplitKeyBytes, countCommonBytes(previousKey, candidate.UserKey())+1))]
 			}
 			lowestCost, splitKey = cost, append(splitKey[:0], candidate...)
 		})
 		return iterator.Error()
 	})
 	return splitKey, err
+}
+
+// countCommonBytes returns the length of the longest common prefix of a and b.
+func countCommonBytes(a, b []byte) (count int) {
+	for count < min(len(a), len(b)) && a[count] == b[count] {
+		count++
+	}
+	return count
 }
 
 // visitBoundaries calls visit between each two adjacent prefixes, and returns the size of all entries.

@@ -63,3 +63,21 @@ func TestFindSplitKey(t *testing.T) {
 		})
 	}
 }
+
+func TestLongSplitKeyIsCut(t *testing.T) {
+	t.Parallel()
+	for commonBytes, expectedBytes := range map[int]int{0: keptSplitKeyBytes, 100: 101} {
+		f := newFixture(t, Options{})
+		keys := [][]byte{make([]byte, 4000), make([]byte, 4000)}
+		keys[1][commonBytes] = 1
+		f.write(func(batch *Batch) {
+			for _, key := range keys {
+				batch.PutVersion(testShard, 1, key, Version{Timestamp: 1}, keyspace.RequestID{})
+			}
+		})
+		require.NoError(t, f.Flush())
+		splitKey, err := f.FindSplitKey(keyspace.FullSpan())
+		require.NoError(t, err)
+		require.Equal(t, keyspace.MakeKey(1, keys[1][:expectedBytes]), splitKey)
+	}
+}

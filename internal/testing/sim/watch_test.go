@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"testing"
@@ -293,9 +294,96 @@ func TestHoldKeepsACursorBeyondTheRetentionAndFollowsIt(t *testing.T) {
 		require.Equal(c, wire.Code_CODE_BELOW_WATERMARK, wire.CodeOf(unheld.Run(time.Second)))
 		held.catchUp(last.Timestamp)
 		require.Equal(c, 3, held.countChanges())
-		snapshots, err := client.session.ListSnapshots(t.Context())
-		require.NoError(c, err)
-		require.Len(c, snapshots, 1, "a resumed watch has left its earlier snapshot")
+		c.Sleep(5 * time.Second) // The earlier cursors have then had their hold.
+		require.Len(c, listSnapshots(client), 1, "a resumed watch has left its earlier snapshot")
+	})
+}
+
+func listSnapshots(client *Client) []kvclient.Snapshot {
+	snapshots, err := client.session.ListSnapshots(context.Background())
+	require.NoError(client.cluster, err)
+	return snapshots
+}
+
+// A client reopens its stream from the last cursor that it has received, which its application may not have saved.
+func TestHoldKeepsASavedCursorAcrossReconnections(t *testing.T) {
+	const hold = 40 * time.Second
+	for name, test := range map[string]struct{ lag, runDuration, downtime time.Duration }{
+		"current": {runDuration: 30 * time.Second, downtime: hold - 2*time.Second},
+		"lagging": {lag: 2 * hold, runDuration: 15 * time.Second, downtime: hold / 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, Config{}, func(c *Cluster) {
+				client, tenant, _ := createTenantWithKey(c)
+				start := client.CreateSnapshot(tenant, time.Hour, 0)
+				client.MustPut(tenant, "key")
+				c.Sleep(test.lag)
+				reconnecting := c.NewClient().NewWatch(tenant, kvclient.WatchQuery{Since: start.Timestamp, Hold: hold})
+				reconnecting.catchUp(client.MustPut(tenant, "key").Timestamp)
+				mustRelease(client, start)
+				for end := c.now + test.runDuration; c.now < end; {
+					reconnecting.catchUp(1)
+				}
+				c.Sleep(test.downtime)
+				saved := c.NewClient().NewWatch(tenant, kvclient.WatchQuery{Cursor: reconnecting.Events[0].Cursor})
+				saved.recorder.Resolved = start.Timestamp
+				saved.catchUp(start.Timestamp + 1)
+				require.Equal(c, 2, saved.countChanges())
+			})
+		})
+	}
+}
+
+func TestHoldFollowsAWatchThatKeepsReconnecting(t *testing.T) {
+	const hold = 16 * time.Second
+	runScenario(t, Config{}, func(c *Cluster) {
+		client, tenant, _ := createTenantWithKey(c)
+		watch := c.NewClient().NewWatch(tenant, kvclient.WatchQuery{Hold: hold})
+		for range 80 {
+			watch.catchUp(1)
+			snapshots := listSnapshots(client)
+			require.LessOrEqual(c, len(snapshots), 11, "each of five renewal intervals leaves at most two snapshots")
+			require.Less(c, watch.GetResolved().Sub(snapshots[0].Timestamp), 3*hold)
+		}
+	})
+}
+
+func TestWatchWithAHoldResumesBeforeTheDeletionOfItsTenant(t *testing.T) {
+	runScenario(t, Config{Retention: time.Minute}, func(c *Cluster) {
+		client, tenant, _ := createTenantWithKey(c)
+		watch, stop := newStartedWatch(c, tenant, kvclient.WatchQuery{ProgressInterval: 50 * time.Millisecond})
+		require.NoError(c, stop())
+		client.DeleteTenant(tenant)
+		c.Sleep(time.Second)
+		watch.AfterDelivery = func() { c.Sleep(time.Second) } // A resolved event is then due before the deletion's.
+		require.NoError(c, watch.Run(time.Minute))
+		query := kvclient.WatchQuery{Cursor: watch.Query.Cursor, Hold: time.Minute}
+		var last kvclient.Event
+		require.NoError(c, client.openTenant(tenant).Watch(t.Context(), query, kvclient.Consumer{Deliver: func(events []kvclient.Event) error {
+			last = events[len(events)-1]
+			return nil
+		}}))
+		require.Equal(c, kvclient.EventTenantDeleted, last.Type)
+	})
+}
+
+func TestWatchesBeyondTheLimitOfAKeyAdvance(t *testing.T) {
+	runScenario(t, Config{Retention: time.Minute}, func(c *Cluster) {
+		client, tenant, _ := createTenantWithKey(c)
+		query, stops := kvclient.WatchQuery{Key: []byte("key"), ProgressInterval: 10 * time.Second}, []func() error{}
+		for range 1024 {
+			stops = append(stops, client.NewWatch(tenant, query).Start())
+		}
+		c.Sleep(time.Second)
+		query.ProgressInterval = time.Second
+		excess, stop := newStartedWatch(c, tenant, query)
+		c.Sleep(5 * time.Second)
+		require.Less(c, c.Now().Timestamp().Sub(excess.GetResolved()), 2*time.Second)
+		excess.waitUntilResolved(client.MustPut(tenant, "key").Timestamp)
+		require.Equal(c, 1, excess.countChanges())
+		for _, stop := range append(stops, stop) {
+			require.NoError(c, stop())
+		}
 	})
 }
 
