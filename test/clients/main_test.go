@@ -131,6 +131,7 @@ func runConformanceSuite(t *testing.T, tested *language) {
 		"Session":             f.checkSession, "Connections": f.checkConnections, "LostResponses": f.checkLostResponses, "UnknownOutcomes": f.checkUnknownOutcomes,
 		"PartialBatch": f.checkPartialBatch, "CountPages": f.checkCountPages, "Failover": f.checkFailover, "BrokenWatch": f.checkBrokenWatch,
 		"DelayedRangeDeletion": f.checkDelayedRangeDeletion, "LateCreation": f.checkLateCreation, "KeysForProxies": f.checkKeysForProxies,
+		"ForeignResponses": f.checkForeignResponses, "EarlyRefusal": f.checkEarlyRefusal, "SlowTransfers": f.checkSlowTransfers, "TransactionExpiry": f.checkTransactionExpiry,
 	} {
 		t.Run(name, check)
 	}

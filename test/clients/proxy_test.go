@@ -2,6 +2,7 @@ package clients
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/tls"
 	"fmt"
 	"io"
@@ -176,5 +177,6 @@ func refuseUpload(e *exchange) {
 }
 
 func makeRefusal(code string) fault {
-	return makeResponse(http.StatusServiceUnavailable, fmt.Sprintf(`{"code": %q, "message": "injected"}`, code))
+	statuses := map[string]int{"overloaded": http.StatusTooManyRequests, "outcome_unknown": http.StatusGatewayTimeout, "disk_full": http.StatusInsufficientStorage}
+	return makeResponse(cmp.Or(statuses[code], http.StatusServiceUnavailable), fmt.Sprintf(`{"code": %q, "message": "injected"}`, code))
 }

@@ -79,6 +79,25 @@ func (f *fixture) checkTransactionConflicts(t *testing.T) {
 	ended.tryCall("put", "d", []byte("lost")).requireError("invalid_argument")
 }
 
+func (f *fixture) checkTransactionExpiry(t *testing.T) {
+	tenant, _ := f.startTenant(t)
+	writtenAt := tenant.requireWrite("put", "a", []byte("1"))
+	for _, firstRead := range []string{"get", "scan"} {
+		tenant.requireCall("run_transaction", callback(func(transaction remote) any {
+			transaction.requireCall("put", "a", []byte("2"), fields{"ttl": time.Hour})
+			transaction.requireCall("put", "b", []byte("2"), fields{"expires_at": writtenAt.Add(time.Minute)})
+			if firstRead == "get" {
+				transaction.getItem("a")
+			}
+			items := decodeValue[[]*item](transaction.tryCall("scan", fields{"end": "c"}))
+			require.Equal(t, []*item{transaction.getItem("a"), transaction.getItem("b")}, items)
+			require.WithinRange(t, items[0].ExpiresAt.Time(), writtenAt.Add(time.Hour).Time(), time.Now().Add(time.Hour+time.Minute))
+			require.Equal(t, writtenAt.Add(time.Minute), items[1].ExpiresAt)
+			return nil
+		}))
+	}
+}
+
 func (f *fixture) checkTransactionScans(t *testing.T) {
 	tenant, _ := f.startTenant(t)
 	putKeys(tenant, "b", "d", "f", "x")

@@ -1,6 +1,8 @@
 import type http from "node:http";
 import { DriftproofError } from "./errors.js";
 
+const UPLOAD_BLOCK_BYTES = 64 << 10;
+
 function ignoreError(): void {}
 
 /** One request on one connection. Each of its failures is a DriftproofError. */
@@ -11,8 +13,10 @@ export class Attempt {
   readonly #timeoutMs: number;
   #isConnected = false;
   #interrupt: (cause: Error) => void = ignoreError;
+  /** It is undefined except during a wait. */
+  #timer: NodeJS.Timeout | undefined;
 
-  /** Each wait for the node fails after timeoutMs. */
+  /** Each wait for the node fails after timeoutMs without progress. */
   constructor(request: http.ClientRequest, url: string, isWrite: boolean, timeoutMs: number) {
     this.#request = request;
     this.#url = url;
@@ -43,14 +47,39 @@ export class Attempt {
   }
 
   send(body: Buffer | undefined): Promise<http.IncomingMessage> {
-    return this.#waitFor(new Promise((resolve) => this.#request.once("response", resolve).end(body)));
+    return this.#waitFor(
+      new Promise((resolve) => {
+        this.#request.once("response", resolve);
+        if (body) {
+          this.#request.setHeader("Content-Length", body.length);
+        }
+        this.#writeBlocks(body);
+      }),
+    );
+  }
+
+  /** Writes one block at a time, because only the end of a write shows progress. */
+  #writeBlocks(body: Buffer | undefined): void {
+    if (!body || body.length <= UPLOAD_BLOCK_BYTES) {
+      this.#request.end(body);
+      return;
+    }
+    this.#request.write(body.subarray(0, UPLOAD_BLOCK_BYTES), (error) => {
+      if (!error) {
+        this.#timer?.refresh();
+        this.#writeBlocks(body.subarray(UPLOAD_BLOCK_BYTES));
+      }
+    });
   }
 
   readBody(response: http.IncomingMessage): Promise<Buffer> {
     const chunks: Buffer[] = [];
     return this.#waitFor(
       new Promise((resolve, reject) => {
-        response.on("data", (chunk: Buffer) => chunks.push(chunk));
+        response.on("data", (chunk: Buffer) => {
+          chunks.push(chunk);
+          this.#timer?.refresh();
+        });
         response.on("end", () => resolve(Buffer.concat(chunks))).on("error", reject);
       }),
     );
@@ -62,7 +91,7 @@ export class Attempt {
     for (let partialLine = ""; ;) {
       const { done, value: chunk } = await this.#waitFor(chunks.next());
       if (done) {
-        throw this.#describeFailure(new Error("the stream has ended"));
+        throw this.describeFailure(new Error("the stream has ended"));
       }
       const lines = chunk.split("\n");
       lines[0] = partialLine + lines[0];
@@ -72,7 +101,7 @@ export class Attempt {
   }
 
   async #waitFor<Result>(operation: Promise<Result>): Promise<Result> {
-    const timer = setTimeout(() => this.#interrupt(new Error(`no response within ${Math.round(this.#timeoutMs)} ms`)), this.#timeoutMs);
+    this.#timer = setTimeout(() => this.#interrupt(new Error(`no response within ${Math.round(this.#timeoutMs)} ms`)), this.#timeoutMs);
     try {
       return await new Promise((resolve, reject) => {
         this.#interrupt = reject;
@@ -80,13 +109,14 @@ export class Attempt {
       });
     } catch (cause) {
       this.#request.destroy();
-      throw this.#describeFailure(cause);
+      throw this.describeFailure(cause);
     } finally {
-      clearTimeout(timer);
+      clearTimeout(this.#timer);
+      this.#timer = undefined;
     }
   }
 
-  #describeFailure(cause: unknown): DriftproofError {
+  describeFailure(cause: unknown): DriftproofError {
     return new DriftproofError(this.failureCode, `the connection to ${this.#url} failed: ${cause}`, { cause });
   }
 }

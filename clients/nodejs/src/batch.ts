@@ -1,6 +1,7 @@
 import { type Fields, formatBody } from "./encoding.js";
 import { combineAttempts, DriftproofError, isRetryable } from "./errors.js";
 import { FirstAttempt } from "./first-attempt.js";
+import { readDocument } from "./responses.js";
 import { type Document, decodeError } from "./results.js";
 import type { Backoff, Request, Response, Session } from "./session.js";
 
@@ -18,10 +19,10 @@ export async function sendBatch(
   const firstAttempt = new FirstAttempt(session.timestamp);
   let pending = writes.map((fields, index) => ({ fields, index, mayBeApplied: false }));
   for (;;) {
-    let response: Response;
+    let response: Response<Document>;
     try {
       const body = formatBody({ writes: pending.map((write) => write.fields) });
-      response = await session.sendAttempts({ ...request, body, isWrite: true, firstAttempt }, backoff);
+      response = await session.sendAttempts({ ...request, body, isWrite: true, firstAttempt }, backoff, readDocument);
     } catch (error) {
       if (!(error instanceof DriftproofError) || results.length === 0) {
         throw error;
@@ -31,7 +32,7 @@ export async function sendBatch(
       }
       return results;
     }
-    const documents = JSON.parse(response.body.toString()).results;
+    const documents = response.content.results;
     pending = pending.filter((write, sentIndex) => {
       if (documents[sentIndex].code === undefined) {
         results[write.index] = BigInt(documents[sentIndex].timestamp);

@@ -3,6 +3,7 @@
 import { types } from "node:util";
 import { DriftproofError } from "./errors.js";
 
+export const LOGICAL_BITS = 18n;
 const MAX_KEY_BYTES = 4 << 10;
 const MAX_VALUE_BYTES = 4 << 20;
 
@@ -89,6 +90,11 @@ export function encodeHeaderValue(name: string, value: unknown): string {
 
 export function encodeDuration(name: string, value: unknown): string {
   return `${requireInteger(name, value)}ms`;
+}
+
+/** duration is a result of encodeDuration. */
+export function addDuration(timestamp: bigint, duration: string): bigint {
+  return timestamp + (BigInt(Number.parseInt(duration, 10)) << LOGICAL_BITS);
 }
 
 export function encodeKeys(name: string, keys: unknown): Buffer[] {

@@ -1,4 +1,5 @@
-const LOGICAL_BITS = 18n;
+import { LOGICAL_BITS } from "./encoding.js";
+
 /** One shard's timestamps can be this far ahead of another's, or of its own before a failover. */
 const MAX_LEAD_MS = 2000;
 

@@ -31,7 +31,7 @@ export class Scope {
   }
 
   async deleteSnapshot(snapshotId: bigint): Promise<void> {
-    await this.session.sendRequest({
+    await this.session.fetchDocument({
       ...this.makeRequest("DELETE", `/snapshots/${encodeDecimal("snapshotId", snapshotId)}`),
       isWrite: true,
     });

@@ -8,6 +8,7 @@ import type { Node } from "./connections.js";
 import { encodeHeaderValue, type Fields, formatQuery } from "./encoding.js";
 import { combineAttempts, DriftproofError, isRetryable } from "./errors.js";
 import { FirstAttempt } from "./first-attempt.js";
+import { type ContentReader, parseDocument, readDocument, readError } from "./responses.js";
 import { type Document, decodeError } from "./results.js";
 
 /** Further calls wait, which bounds the connections. A watch does not count. */
@@ -36,10 +37,9 @@ export interface Request {
   firstAttempt?: FirstAttempt;
 }
 
-export interface Response {
+export interface Response<Content> {
   node: Node;
-  headers: http.IncomingHttpHeaders;
-  body: Buffer;
+  content: Content;
   /** It is true if an earlier attempt may have been applied. */
   followsUnknownOutcome: boolean;
 }
@@ -116,21 +116,21 @@ export class Session {
     }
   }
 
-  async fetchDocument(request: Request): Promise<Document> {
-    return JSON.parse((await this.sendRequest(request)).body.toString());
+  fetchDocument(request: Request): Promise<Document> {
+    return this.fetchContent(request, readDocument);
   }
 
   /** Every attempt has the same key, so a repeat returns the first result. */
   async sendWrite(request: Request, idempotencyKey: string = randomUUID()): Promise<Document> {
     const headers = { ...request.headers, "Idempotency-Key": idempotencyKey };
     const response = await this.runCall(request, (backoff) =>
-      this.sendAttempts({ ...request, headers, isWrite: true, firstAttempt: new FirstAttempt(this.timestamp) }, backoff),
+      this.sendAttempts({ ...request, headers, isWrite: true, firstAttempt: new FirstAttempt(this.timestamp) }, backoff, readDocument),
     );
-    return JSON.parse(response.body.toString());
+    return response.content;
   }
 
-  sendRequest(request: Request): Promise<Response> {
-    return this.runCall(request, (backoff) => this.sendAttempts(request, backoff));
+  async fetchContent<Content>(request: Request, readContent: ContentReader<Content>): Promise<Content> {
+    return (await this.runCall(request, (backoff) => this.sendAttempts(request, backoff, readContent))).content;
   }
 
   /** Runs call once request's tenant and the client have a free slot. Its timeout starts then. */
@@ -148,14 +148,14 @@ export class Session {
   }
 
   /** It must be called within runCall. */
-  async sendAttempts(request: Request, backoff: Backoff): Promise<Response> {
+  async sendAttempts<Content>(request: Request, backoff: Backoff, readContent: ContentReader<Content>): Promise<Response<Content>> {
     for (let mayBeApplied = false; ;) {
       const [node, token] = [this.#currentNode, this.#token];
       try {
         const attempt = this.#startAttempt(node, request, 0);
         try {
           const response = await this.#receiveResponse(attempt, request);
-          return { node, headers: response.headers, body: await attempt.readBody(response), followsUnknownOutcome: mayBeApplied };
+          return { node, content: await readContent(attempt, response), followsUnknownOutcome: mayBeApplied };
         } finally {
           this.#attempts.delete(attempt);
         }
@@ -185,7 +185,7 @@ export class Session {
       for await (const lines of attempt.readLines(await this.#receiveResponse(attempt, request))) {
         for (const line of lines) {
           signal?.throwIfAborted();
-          const document = JSON.parse(line);
+          const document = parseDocument(attempt, line);
           if (document.type === "error") {
             throw decodeError(document);
           }
@@ -245,9 +245,8 @@ export class Session {
   async #receiveResponse(attempt: Attempt, request: Request): Promise<http.IncomingMessage> {
     const response = await attempt.send(request.body);
     this.observeTimestamp(BigInt(String(response.headers["driftproof-timestamp"] ?? 0)));
-    const status = response.statusCode ?? 0;
-    if (status >= 300) {
-      throw parseError(status, (await attempt.readBody(response)).toString(), attempt.failureCode);
+    if ((response.statusCode ?? 0) >= 300) {
+      throw await readError(attempt, response);
     }
     return response;
   }
@@ -255,17 +254,4 @@ export class Session {
 
 function readToken(path: string): string {
   return encodeHeaderValue("the content of tokenFile", readFileSync(path, "latin1").trim());
-}
-
-function parseError(status: number, body: string, failureCode: string): DriftproofError {
-  try {
-    const document = JSON.parse(body);
-    if (typeof document.code === "string" && typeof document.message === "string") {
-      return decodeError(document);
-    }
-  } catch {
-    // A proxy has answered in place of the node, or the request was not valid HTTP.
-  }
-  const message = `the response has HTTP status ${status} and the body ${JSON.stringify(body.slice(0, 200))}`;
-  return new DriftproofError(status < 500 ? "invalid_argument" : failureCode, message);
 }

@@ -15,6 +15,7 @@ import {
 import { type DriftproofError, hasCode } from "./errors.js";
 import type * as Options from "./options.js";
 import type { Key } from "./options.js";
+import { readValue } from "./responses.js";
 import type { Commit, Document, Event, Item, Page, RangeDeletion, TransactionResult, Usage } from "./results.js";
 import { decodeCommit, decodeItem, decodePage, makeItem, parseOptionalDecimal } from "./results.js";
 import { Scope } from "./scope.js";
@@ -44,10 +45,8 @@ export class Tenant extends Scope {
     const encodedKey = encodeKey("key", key);
     const request = this.makeRequest("GET", ...formatKeyTarget("/keys", encodedKey, encodeOptions(options, READ_NAMES)));
     try {
-      const { headers, body } = await this.session.sendRequest(request);
-      // A compressing proxy changes the ETag "T" to W/"T" or "T-gzip".
-      const version = BigInt(String(headers.etag?.match(/\d+/)));
-      return makeItem(encodedKey, body, version, parseOptionalDecimal(headers["driftproof-expires-at"]?.toString()));
+      const { data, version, headers } = await this.session.fetchContent(request, readValue);
+      return makeItem(encodedKey, data, version, parseOptionalDecimal(headers["driftproof-expires-at"]?.toString()));
     } catch (error) {
       if (hasCode(error, "key_not_found")) {
         return undefined;

@@ -1,8 +1,18 @@
-import { EXPIRY_NAMES, encodeDecimal, encodeKey, encodeKeys, encodeOptions, encodeValue, type Fields, RANGE_NAMES } from "./encoding.js";
+import {
+  addDuration,
+  EXPIRY_NAMES,
+  encodeDecimal,
+  encodeKey,
+  encodeKeys,
+  encodeOptions,
+  encodeValue,
+  type Fields,
+  RANGE_NAMES,
+} from "./encoding.js";
 import { DriftproofError, hasCode } from "./errors.js";
 import { computeRange, containsKey, isBelowEnd, mergeRanges, type Range } from "./key-range.js";
 import type { AddOptions, ExpiryOptions, Key, TransactionScanOptions } from "./options.js";
-import { type Commit, type Item, makeItem, type Page, type TransactionResult } from "./results.js";
+import { type Commit, type Item, makeItem, type Page, parseOptionalDecimal, type TransactionResult } from "./results.js";
 import { Backoff } from "./session.js";
 
 /** The requests of a tenant that a transaction needs. */
@@ -21,13 +31,6 @@ function formatKey(key: Buffer): string {
 
 function describeMisuse(key: Buffer, problem: string): DriftproofError {
   return new DriftproofError("invalid_argument", `key ${JSON.stringify(key.toString("utf8", 0, 128))} ${problem}; use get and put instead`);
-}
-
-function convertToItem({ key, value, add }: Write): Item | undefined {
-  if (add !== undefined) {
-    throw describeMisuse(key, "is read after an add");
-  }
-  return Buffer.isBuffer(value) ? makeItem(Buffer.from(key), Buffer.from(value), 0n) : undefined;
 }
 
 /** One attempt of Tenant.runTransaction. It reads at one timestamp, and sees its own writes, which it buffers until the commit. */
@@ -79,10 +82,9 @@ export class Transaction {
   async multiGet(keys: readonly Key[]): Promise<(Item | undefined)[]> {
     const encodedKeys = encodeKeys("keys", keys);
     const items = new Map<Buffer, Item | undefined>();
-    for (const key of encodedKeys) {
-      const write = this.#writes.get(formatKey(key));
+    for (const [key, write] of encodedKeys.map((key) => [key, this.#writes.get(formatKey(key))] as const)) {
       if (write) {
-        items.set(key, convertToItem(write));
+        items.set(key, await this.#convertToItem(write));
       }
     }
     const unreadKeys = encodedKeys.filter((key) => !items.has(key));
@@ -98,7 +100,10 @@ export class Transaction {
     return encodedKeys.map((key) => items.get(key));
   }
 
-  /** Yields the keys of a range in order. A scan that is left early depends only on the keys up to the last that it has yielded. */
+  /**
+   * Yields the keys of a range in order, with the writes that precede the first item.
+   * A scan that is left early depends only on the keys up to the last that it has yielded.
+   */
   async *scan(options: TransactionScanOptions = {}): AsyncGenerator<Item, void> {
     const query = encodeOptions(options, [...RANGE_NAMES, "reverse", "pageSize"]);
     const range = computeRange(query as Record<string, Buffer>);
@@ -141,12 +146,34 @@ export class Transaction {
     this.#writes.set(formatKey(write.key), write);
   }
 
+  /** A ttl counts from the read timestamp, because the commit has none yet. */
+  async #convertToItem({ key, value, add, ttl, expires_at: expiresAt }: Write): Promise<Item | undefined> {
+    if (add !== undefined) {
+      throw describeMisuse(key, "is read after an add");
+    }
+    if (!Buffer.isBuffer(value)) {
+      return undefined;
+    }
+    const item = makeItem(Buffer.from(key), Buffer.from(value), 0n, parseOptionalDecimal(expiresAt as string | undefined));
+    if (typeof ttl === "string") {
+      const timestamp = this.#readTimestamp ?? (await this.#readAtTimestamp((query) => this.#store.readKeys([key], query))).timestamp;
+      item.expiresAt = addDuration(timestamp, ttl);
+    }
+    return item;
+  }
+
   /** Yields the stored items of range, with the writes so far applied to them. */
   async *#mergeWrites(range: Range, query: Fields): AsyncGenerator<Item, void> {
     const direction = query.reverse ? -1 : 1;
     const writes = [...this.#writes.values()].filter((write) => containsKey(range, write.key));
     const writtenKeys = new Set(writes.map((write) => formatKey(write.key)));
-    const writtenItems = writes.flatMap((write) => convertToItem(write) ?? []).sort((a, b) => direction * a.key.compare(b.key));
+    const writtenItems: Item[] = [];
+    for (const write of writes.sort((a, b) => direction * a.key.compare(b.key))) {
+      const item = await this.#convertToItem(write);
+      if (item) {
+        writtenItems.push(item);
+      }
+    }
     let pageToken = "";
     do {
       const page = await this.#readAtTimestamp((readQuery) => this.#store.readPage({ ...query, ...readQuery, page_token: pageToken }));

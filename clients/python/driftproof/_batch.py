@@ -1,7 +1,6 @@
 """A batch of independent writes, of which only the unfinished ones are repeated."""
 
 import dataclasses
-import json
 
 from ._encoding import Fields, format_body
 from ._errors import DriftproofError, combine_attempts, is_retryable
@@ -26,7 +25,7 @@ def send_batch(session: Session, request: Request, writes: list[Fields]) -> list
             results |= {index: combine_attempts(error, index in unknown_indexes) for index in pending_indexes}
             break
         sent_indexes, pending_indexes, retried_codes = pending_indexes, [], set()
-        for index, result in zip(sent_indexes, json.loads(response.body)["results"], strict=True):
+        for index, result in zip(sent_indexes, response.content["results"], strict=True):
             if "code" not in result:
                 results[index] = int(result["timestamp"])
                 continue

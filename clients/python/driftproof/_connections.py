@@ -2,6 +2,7 @@
 
 import contextlib
 import http.client
+import io
 import os
 import selectors
 import socket
@@ -11,6 +12,23 @@ import urllib.parse
 import weakref
 
 _MAX_IDLE_CONNECTIONS = 64
+_UPLOAD_BLOCK_BYTES = 64 << 10
+
+
+class _LineReader(io.BufferedReader):
+    """http.client would take the end of the stream for the end of a header."""
+
+    def readline(self, size: int | None = -1) -> bytes:
+        line = super().readline(size)
+        if not line.endswith(b"\n"):
+            raise ConnectionError("the response ends before the end of a line")
+        return line
+
+
+class _StrictResponse(http.client.HTTPResponse):
+    def begin(self) -> None:
+        self.fp = _LineReader(self.fp.detach())
+        super().begin()
 
 
 class Node:
@@ -52,6 +70,7 @@ class Node:
             connection = http.client.HTTPSConnection(self._host, self._port, timeout=timeout_seconds, context=self._tls_context)
         else:
             connection = http.client.HTTPConnection(self._host, self._port, timeout=timeout_seconds)
+        connection.response_class = _StrictResponse
         connection.connect()
         with self._lock:
             self._sockets.add(connection.sock)
@@ -75,6 +94,15 @@ class Node:
                     socket.socket.shutdown(open_socket, socket.SHUT_RDWR)
             while self._idle_connections:
                 self._idle_connections.pop().close()
+
+
+def write_request(connection: http.client.HTTPConnection, method: str, target: str, body: bytes | None, headers: dict[str, str]) -> None:
+    """Send body in blocks, because the socket's timeout bounds a whole send, however it progresses."""
+    if body is None:
+        connection.request(method, target, None, headers)
+        return
+    blocks = (body[start : start + _UPLOAD_BLOCK_BYTES] for start in range(0, len(body), _UPLOAD_BLOCK_BYTES))
+    connection.request(method, target, blocks, headers | {"Content-Length": str(len(body))})
 
 
 def _is_readable(idle_socket: socket.socket) -> bool:

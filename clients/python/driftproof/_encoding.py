@@ -11,6 +11,7 @@ from typing import Any
 from ._errors import DriftproofError
 from ._options import KeyRange
 
+LOGICAL_BITS = 18
 _MAX_KEY_BYTES, _MAX_VALUE_BYTES = 4 << 10, 4 << 20
 _HEADER_VALUE_PATTERN = re.compile(r"[!-~]+")
 
@@ -51,6 +52,11 @@ def encode_header_value(name: str, value: Any) -> str:
 
 def encode_duration(name: str, value: Any) -> str:
     return f"{require_type(name, value, timedelta) // timedelta(microseconds=1)}us"
+
+
+def add_duration(timestamp: int, duration: str) -> int:
+    """duration is a result of encode_duration."""
+    return timestamp + (int(duration.removesuffix("us")) // 1000 << LOGICAL_BITS)
 
 
 def encode_keys(name: str, keys: Any) -> list[bytes]:

@@ -2,21 +2,22 @@
 
 import contextlib
 import http.client
-import json
 import os
 import random
 import secrets
+import ssl
 import threading
 import time
-from collections.abc import Generator, Iterator
+from collections.abc import Callable, Generator, Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
-from ._connections import Node
+from ._connections import Node, write_request
 from ._encoding import Fields, encode_header_value, format_query
 from ._errors import DriftproofError, combine_attempts, is_retryable
 from ._first_attempt import FirstAttempt
+from ._responses import parse_document, read_document, read_error
 from ._results import decode_error
 
 _MIN_DELAY_SECONDS, _MAX_DELAY_SECONDS = 0.002, 0.5
@@ -43,8 +44,7 @@ class Request:
 @dataclass(slots=True)
 class Response:
     node: Node
-    headers: http.client.HTTPMessage
-    body: bytes
+    content: Any
     # It is true if an earlier attempt may have been applied.
     follows_unknown_outcome: bool
 
@@ -99,7 +99,7 @@ class Session:
                 self._node_index = (self._node_index + 1) % len(self._nodes)
 
     def fetch_document(self, request: Request) -> Any:
-        return json.loads(self.send_request(request).body)
+        return self.send_request(request).content
 
     def send_write(self, request: Request, idempotency_key: str | None = None) -> Any:
         """Every attempt has the same key, so a repeat returns the first result."""
@@ -107,14 +107,16 @@ class Session:
         request.is_write, request.first_attempt = True, FirstAttempt(self.timestamp)
         return self.fetch_document(request)
 
-    def send_request(self, request: Request, backoff: Backoff | None = None) -> Response:
+    def send_request(
+        self, request: Request, backoff: Backoff | None = None, read_content: Callable[[http.client.HTTPResponse], Any] = read_document
+    ) -> Response:
         backoff = backoff or Backoff(self.timeout_seconds)
         may_be_applied = False
         while True:
             node, token = self._nodes[self._node_index], self._token
             try:
                 with self._open_response(node, token, request) as response:
-                    return Response(node, response.headers, response.read(), may_be_applied)
+                    return Response(node, read_content(response), may_be_applied)
             except DriftproofError as error:
                 may_be_applied |= request.is_write and error.code == "outcome_unknown"
                 if error.code == "stale_attempt" and request.first_attempt:
@@ -128,7 +130,7 @@ class Session:
         try:
             with self._open_response(node, token, request, idle_seconds) as response:
                 while (line := response.readline()).endswith(b"\n"):
-                    document = json.loads(line)
+                    document = parse_document(line)
                     if document["type"] == "error":
                         raise decode_error(document)
                     yield document
@@ -171,12 +173,12 @@ class Session:
                 self._require_open()
                 if request.is_write:
                     failure_code = "outcome_unknown"
-                # A node refuses a request that is too large before it has read all of it.
-                with contextlib.suppress(ConnectionError):
-                    connection.request(request.method, target, request.body, headers)
+                # A node can refuse a request, and close the connection, before it has read all of it.
+                with contextlib.suppress(ConnectionError, ssl.SSLEOFError):
+                    write_request(connection, request.method, target, request.body, headers)
                 response = cleanup.enter_context(connection.getresponse())
                 self.observe_timestamp(int(response.headers.get("Driftproof-Timestamp", 0)))
-                error = None if response.status < http.client.MULTIPLE_CHOICES else _read_error(response, failure_code)
+                error = None if response.status < http.client.MULTIPLE_CHOICES else read_error(response, failure_code)
                 if not error:
                     yield response
                 cleanup.pop_all()
@@ -197,13 +199,3 @@ def make_idempotency_key() -> str:
 
 def _read_token(path: Path) -> str:
     return encode_header_value("the content of token_file", path.read_text("latin-1").strip())
-
-
-def _read_error(response: http.client.HTTPResponse, failure_code: str) -> DriftproofError:
-    body = response.read()
-    try:
-        return decode_error(json.loads(body))
-    except (ValueError, KeyError, TypeError):
-        # A proxy has answered in place of the node, or the request was not valid HTTP.
-        code = "invalid_argument" if response.status < http.client.INTERNAL_SERVER_ERROR else failure_code
-        return DriftproofError(code, f"the response has HTTP status {response.status} and the body {body[:200]!r}")

@@ -8,6 +8,7 @@ from ._batch import send_batch
 from ._encoding import Fields, encode_key, encode_keys, encode_list, encode_options, encode_value, format_key_target, format_path_segment
 from ._errors import DriftproofError
 from ._options import BatchWrite, Key, WriteItem
+from ._responses import Value, read_value
 from ._results import (
     Commit,
     Event,
@@ -41,14 +42,12 @@ class Tenant(Scope):
         key = encode_key("key", key)
         request = self._make_request("GET", *format_key_target("/keys", key, encode_options(options, _options.ReadOptions)))
         try:
-            response = self._session.send_request(request)
+            value: Value = self._session.send_request(request, read_content=read_value).content
         except DriftproofError as error:
             if error.code == "key_not_found":
                 return None
             raise
-        # A compressing proxy changes the ETag "T" to W/"T" or "T-gzip".
-        version = int(response.headers["ETag"].split('"')[1].partition("-")[0])
-        return Item(key, response.body, version, parse_optional_decimal(response.headers["Driftproof-Expires-At"]))
+        return Item(key, value.data, value.version, parse_optional_decimal(value.headers["Driftproof-Expires-At"]))
 
     def multi_get(self, keys: Sequence[Key], **options: Unpack[_options.ReadOptions]) -> list[Item | None]:
         """Read up to 1,000 keys at one timestamp, and return None for each absent one."""

@@ -6,10 +6,10 @@ from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Unpack
 
-from ._encoding import Fields, encode_decimal, encode_key, encode_keys, encode_options, encode_value
+from ._encoding import Fields, add_duration, encode_decimal, encode_key, encode_keys, encode_options, encode_value
 from ._errors import DriftproofError
 from ._options import AddOptions, ExpiryOptions, Key, TransactionScanOptions
-from ._results import Commit, Item, Page, Returned, TransactionResult
+from ._results import Commit, Item, Page, Returned, TransactionResult, parse_optional_decimal
 from ._session import Backoff
 
 
@@ -53,7 +53,10 @@ class Transaction:
         return [items[key] for key in encoded_keys]
 
     def scan(self, **options: Unpack[TransactionScanOptions]) -> Iterator[Item]:
-        """Yield the keys of a range in order. A scan that is left early depends only on the keys up to the last that it has yielded."""
+        """Yield the keys of a range in order, with the writes that precede the first item.
+
+        A scan that is left early depends only on the keys up to the last that it has yielded.
+        """
         query = encode_options(options, TransactionScanOptions)
         start, end = _compute_range(query)
         if end and start >= end:
@@ -87,7 +90,15 @@ class Transaction:
         write = self._writes[key]
         if "add" in write:
             raise DriftproofError("invalid_argument", f"key {key[:128]!r} is read after an add; use get and put instead")
-        return Item(key, write["value"], 0) if "value" in write else None
+        return Item(key, write["value"], 0, self._get_expiry(write)) if "value" in write else None
+
+    def _get_expiry(self, write: Fields) -> int | None:
+        """A ttl counts from the read timestamp, because the commit has none yet."""
+        if "ttl" not in write:
+            return parse_optional_decimal(write.get("expires_at"))
+        if self._read_timestamp is None:
+            self._read_timestamp, _ = self._store.read_keys([write["key"]], self._get_read_query())
+        return add_duration(self._read_timestamp, write["ttl"])
 
     def _scan_stored_items(self, query: Fields) -> Iterator[Item]:
         for page in self._store.read_pages(query | self._get_read_query()):
