@@ -644,6 +644,52 @@ func (x *SnapshotPart) GetIsLast() bool {
 	return false
 }
 
+// SnapshotAnswer is the result of a SnapshotPart's call.
+type SnapshotAnswer struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From cluster version 5: the receiver is busy with other transfers, so the sender should repeat its header later.
+	IsDeferred    bool `protobuf:"varint,1,opt,name=is_deferred,json=isDeferred,proto3" json:"is_deferred,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SnapshotAnswer) Reset() {
+	*x = SnapshotAnswer{}
+	mi := &file_internal_wire_store_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotAnswer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotAnswer) ProtoMessage() {}
+
+func (x *SnapshotAnswer) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_store_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotAnswer.ProtoReflect.Descriptor instead.
+func (*SnapshotAnswer) Descriptor() ([]byte, []int) {
+	return file_internal_wire_store_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *SnapshotAnswer) GetIsDeferred() bool {
+	if x != nil {
+		return x.IsDeferred
+	}
+	return false
+}
+
 type ClockMessage_Answer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Wall  int64                  `protobuf:"varint,1,opt,name=wall,proto3" json:"wall,omitempty"`
@@ -664,7 +710,7 @@ type ClockMessage_Answer struct {
 
 func (x *ClockMessage_Answer) Reset() {
 	*x = ClockMessage_Answer{}
-	mi := &file_internal_wire_store_proto_msgTypes[5]
+	mi := &file_internal_wire_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -676,7 +722,7 @@ func (x *ClockMessage_Answer) String() string {
 func (*ClockMessage_Answer) ProtoMessage() {}
 
 func (x *ClockMessage_Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_store_proto_msgTypes[5]
+	mi := &file_internal_wire_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -821,7 +867,10 @@ const file_internal_wire_store_proto_rawDesc = "" +
 	"part_index\x18\x02 \x01(\x04R\tpartIndex\x12>\n" +
 	"\x06header\x18\x03 \x01(\v2&.driftproof.internal.v1.SnapshotHeaderR\x06header\x12\x14\n" +
 	"\x05chunk\x18\x04 \x01(\fR\x05chunk\x12\x17\n" +
-	"\ais_last\x18\x05 \x01(\bR\x06isLastB0Z.github.com/driftproof/driftproof/internal/wireb\x06proto3"
+	"\ais_last\x18\x05 \x01(\bR\x06isLast\"1\n" +
+	"\x0eSnapshotAnswer\x12\x1f\n" +
+	"\vis_deferred\x18\x01 \x01(\bR\n" +
+	"isDeferredB0Z.github.com/driftproof/driftproof/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_store_proto_rawDescOnce sync.Once
@@ -835,34 +884,35 @@ func file_internal_wire_store_proto_rawDescGZIP() []byte {
 	return file_internal_wire_store_proto_rawDescData
 }
 
-var file_internal_wire_store_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_wire_store_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_wire_store_proto_goTypes = []any{
 	(*Heartbeat)(nil),           // 0: driftproof.internal.v1.Heartbeat
 	(*ClockMessage)(nil),        // 1: driftproof.internal.v1.ClockMessage
 	(*PeerRecord)(nil),          // 2: driftproof.internal.v1.PeerRecord
 	(*SnapshotHeader)(nil),      // 3: driftproof.internal.v1.SnapshotHeader
 	(*SnapshotPart)(nil),        // 4: driftproof.internal.v1.SnapshotPart
-	(*ClockMessage_Answer)(nil), // 5: driftproof.internal.v1.ClockMessage.Answer
-	(*Run)(nil),                 // 6: driftproof.internal.v1.Run
-	(*ObservedSync)(nil),        // 7: driftproof.internal.v1.ObservedSync
-	(*AllowList)(nil),           // 8: driftproof.internal.v1.AllowList
-	(*ShardState)(nil),          // 9: driftproof.internal.v1.ShardState
-	(*Fence)(nil),               // 10: driftproof.internal.v1.Fence
-	(*Hold)(nil),                // 11: driftproof.internal.v1.Hold
-	(*Lineages)(nil),            // 12: driftproof.internal.v1.Lineages
-	(*TransactionRecord)(nil),   // 13: driftproof.internal.v1.TransactionRecord
+	(*SnapshotAnswer)(nil),      // 5: driftproof.internal.v1.SnapshotAnswer
+	(*ClockMessage_Answer)(nil), // 6: driftproof.internal.v1.ClockMessage.Answer
+	(*Run)(nil),                 // 7: driftproof.internal.v1.Run
+	(*ObservedSync)(nil),        // 8: driftproof.internal.v1.ObservedSync
+	(*AllowList)(nil),           // 9: driftproof.internal.v1.AllowList
+	(*ShardState)(nil),          // 10: driftproof.internal.v1.ShardState
+	(*Fence)(nil),               // 11: driftproof.internal.v1.Fence
+	(*Hold)(nil),                // 12: driftproof.internal.v1.Hold
+	(*Lineages)(nil),            // 13: driftproof.internal.v1.Lineages
+	(*TransactionRecord)(nil),   // 14: driftproof.internal.v1.TransactionRecord
 }
 var file_internal_wire_store_proto_depIdxs = []int32{
-	6,  // 0: driftproof.internal.v1.Heartbeat.runs:type_name -> driftproof.internal.v1.Run
-	5,  // 1: driftproof.internal.v1.ClockMessage.answer:type_name -> driftproof.internal.v1.ClockMessage.Answer
-	7,  // 2: driftproof.internal.v1.PeerRecord.observed_syncs:type_name -> driftproof.internal.v1.ObservedSync
-	6,  // 3: driftproof.internal.v1.PeerRecord.runs:type_name -> driftproof.internal.v1.Run
-	8,  // 4: driftproof.internal.v1.PeerRecord.allow_list:type_name -> driftproof.internal.v1.AllowList
-	9,  // 5: driftproof.internal.v1.SnapshotHeader.state:type_name -> driftproof.internal.v1.ShardState
-	10, // 6: driftproof.internal.v1.SnapshotHeader.fences:type_name -> driftproof.internal.v1.Fence
-	11, // 7: driftproof.internal.v1.SnapshotHeader.holds:type_name -> driftproof.internal.v1.Hold
-	12, // 8: driftproof.internal.v1.SnapshotHeader.lineages:type_name -> driftproof.internal.v1.Lineages
-	13, // 9: driftproof.internal.v1.SnapshotHeader.transaction_records:type_name -> driftproof.internal.v1.TransactionRecord
+	7,  // 0: driftproof.internal.v1.Heartbeat.runs:type_name -> driftproof.internal.v1.Run
+	6,  // 1: driftproof.internal.v1.ClockMessage.answer:type_name -> driftproof.internal.v1.ClockMessage.Answer
+	8,  // 2: driftproof.internal.v1.PeerRecord.observed_syncs:type_name -> driftproof.internal.v1.ObservedSync
+	7,  // 3: driftproof.internal.v1.PeerRecord.runs:type_name -> driftproof.internal.v1.Run
+	9,  // 4: driftproof.internal.v1.PeerRecord.allow_list:type_name -> driftproof.internal.v1.AllowList
+	10, // 5: driftproof.internal.v1.SnapshotHeader.state:type_name -> driftproof.internal.v1.ShardState
+	11, // 6: driftproof.internal.v1.SnapshotHeader.fences:type_name -> driftproof.internal.v1.Fence
+	12, // 7: driftproof.internal.v1.SnapshotHeader.holds:type_name -> driftproof.internal.v1.Hold
+	13, // 8: driftproof.internal.v1.SnapshotHeader.lineages:type_name -> driftproof.internal.v1.Lineages
+	14, // 9: driftproof.internal.v1.SnapshotHeader.transaction_records:type_name -> driftproof.internal.v1.TransactionRecord
 	3,  // 10: driftproof.internal.v1.SnapshotPart.header:type_name -> driftproof.internal.v1.SnapshotHeader
 	11, // [11:11] is the sub-list for method output_type
 	11, // [11:11] is the sub-list for method input_type
@@ -884,7 +934,7 @@ func file_internal_wire_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_store_proto_rawDesc), len(file_internal_wire_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -138,6 +138,8 @@ type Agent struct {
 type servedShard struct {
 	generation, term uint64
 	load             *wire.ShardLoad
+	// hasLearnerProblem makes the next report include the shard, so that the controller learns of the problem's end.
+	hasLearnerProblem bool
 	// sequence is that of the last report that was built while the node served the shard.
 	sequence uint64
 }
@@ -276,7 +278,7 @@ func (a *Agent) AcknowledgeReport(report *wire.NodeReport) {
 	}
 	for _, served := range report.Serving {
 		route := served.Route
-		a.acknowledged[route.Shard.ID()] = &servedShard{generation: route.Shard.Generation, term: route.Term, load: served.Load}
+		a.acknowledged[route.Shard.ID()] = &servedShard{generation: route.Shard.Generation, term: route.Term, load: served.Load, hasLearnerProblem: served.LearnerProblem != nil}
 	}
 }
 
@@ -298,8 +300,15 @@ func (a *Agent) addServedShards(report *wire.NodeReport, replicas []store.Replic
 		if replica.HasLearnerSnapshot && a.config.VersionGate.IsActive(clusterversion.Extended) {
 			learnerLag = new(replica.LearnerLag)
 		}
-		if report.BaseSequence == 0 || !isSameTerm || last.generation != route.Shard.Generation || last.load != load || learnerLag != nil {
-			report.Serving = append(report.Serving, &wire.ShardReport{Route: route, Load: load, TermAcknowledged: isSameTerm, LearnerLag: learnerLag})
+		var problem *wire.LearnerProblem
+		if replica.LearnerProblem != nil && a.config.VersionGate.IsActive(clusterversion.Guarded) {
+			problem = replica.LearnerProblem
+		}
+		if report.BaseSequence == 0 || !isSameTerm || last.generation != route.Shard.Generation || last.load != load ||
+			learnerLag != nil || problem != nil || last.hasLearnerProblem {
+			report.Serving = append(report.Serving, &wire.ShardReport{
+				Route: route, Load: load, TermAcknowledged: isSameTerm, LearnerLag: learnerLag, LearnerProblem: problem,
+			})
 		}
 	}
 	var omitted []*wire.ShardReport

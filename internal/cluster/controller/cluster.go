@@ -83,6 +83,10 @@ type nodeEntry struct {
 	capacity    placement.CapacityMeter
 	// isFilling is set from the time that the node is empty, dead or leaving until it has its share of the replicas.
 	isFilling bool
+	// lacksRepairTarget is that of the last pass's placement.NodeView.
+	lacksRepairTarget bool
+	// copyStalledAt is the last time that a learner on the node was past its deadline.
+	copyStalledAt time.Time
 }
 
 func (n *nodeEntry) isLive(now time.Time) bool {

@@ -46,7 +46,12 @@ func (s *termState) executePass(ctx context.Context, actions []placement.Action)
 	ctx, cancel := s.config.Runtime.WithTimeout(ctx, pendingTimeout)
 	defer cancel()
 	task.RunParallel(s.config.Runtime, len(actions), actionConcurrency, func(index int) {
-		_ = s.executeAction(ctx, actions[index]) // A failed action is planned again.
+		planned := actions[index]
+		isPlacement := planned.Operation == wire.Operation_OPERATION_TRANSFER_LEADER || planned.Operation == wire.Operation_OPERATION_CHANGE_REPLICAS
+		// A failed split or merge is planned again.
+		if err := s.executeAction(ctx, planned); err != nil && isPlacement {
+			s.cluster.recordRefusal(planned, err, s.config.Runtime.Now())
+		}
 	})
 }
 

@@ -3,6 +3,7 @@ package controller
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -43,7 +44,7 @@ func (c *cluster) summarizeNodes(now time.Time) status.Summary {
 			reports = append(reports, entry.report)
 		}
 	}
-	return status.SummarizeReports(reports, c.safePoint.GetTimestamp(), c.shards.listStalledLearners(now))
+	return status.SummarizeReports(reports, c.safePoint.GetTimestamp(), c.listBlockedSteps(now))
 }
 
 // listNotableShards returns the first unavailable shards, and the serving ones with the highest request rates.
@@ -162,11 +163,20 @@ func (s *termState) refreshRecords(ctx context.Context) error {
 	return nil
 }
 
-// listStalledLearners describes the first shards that are repeating a copy, or are about to.
-func (l shardList) listStalledLearners(now time.Time) (warnings []string) {
-	for _, shard := range l {
-		if node := shard.move.FindStalledNode(now); node != 0 && shard.move.HasLearner() && len(warnings) < maxListedShards {
-			warnings = append(warnings, placement.DescribeStalledLearner(shard.route.Shard, node))
+// listBlockedSteps describes the first repairs without a target, and shards that repeat a copy or refuse an action. It requires c.mutex.
+func (c *cluster) listBlockedSteps(now time.Time) (warnings []string) {
+	for _, entry := range c.nodes {
+		if entry.lacksRepairTarget && len(warnings) < maxListedShards {
+			warnings = append(warnings, fmt.Sprintf("replicas of node %d cannot be rebuilt, because no other node of zone %q has the disk space for them",
+				entry.node.Id, entry.node.Zone))
+		}
+	}
+	for index := 0; index < len(c.shards) && len(warnings) < maxListedShards; index++ {
+		shard := c.shards[index]
+		if node := shard.move.FindStalledNode(now); node != 0 && shard.move.HasLearner() {
+			warnings = append(warnings, placement.DescribeStalledLearner(shard.route.Shard, node, shard.move.GetStallCause(now)))
+		} else if refusal := shard.refusals.Describe(now); refusal != "" {
+			warnings = append(warnings, refusal)
 		}
 	}
 	return warnings

@@ -51,7 +51,7 @@ func TestStalledLearnerIsNamedAndReplaced(t *testing.T) {
 	require.Nil(t, planChange(placement.CopyTimeout-time.Second))
 	require.Empty(t, getBlocker())
 	require.Equal(t, first, planChange(time.Second).Remove)
-	require.Equal(t, placement.DescribeStalledLearner(descriptor, first), getBlocker())
+	require.Equal(t, placement.DescribeStalledLearner(descriptor, first, ""), getBlocker())
 	require.Equal(t, []string{getBlocker()}, c.summarizeNodes(now).Warnings)
 
 	setLearner(0)

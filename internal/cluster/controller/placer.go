@@ -111,6 +111,13 @@ func (p *placer) preparePass(now time.Time, elapsed time.Duration) (input placem
 		}
 		c.updateInactivity(entry)
 	}
+	for _, shard := range c.shards {
+		if shard.move.HasLearner() && shard.move.HasTimedOut(now) {
+			if entry := c.nodesByID[shard.move.FindStalledNode(now)]; entry != nil {
+				entry.copyStalledAt = now
+			}
+		}
+	}
 	nodes := p.buildNodeViews(now)
 	if !c.hasChanged && slices.Equal(nodes, p.plannedNodes) && now.Sub(p.plannedAt) < idlePlanInterval {
 		return placement.Input{}, false
@@ -122,7 +129,7 @@ func (p *placer) preparePass(now time.Time, elapsed time.Duration) (input placem
 		}
 	}
 	c.meanRate = totalRate / float64(max(liveCount, 1))
-	c.hasChanged, p.plannedNodes, p.plannedAt = false, nodes, now
+	c.hasChanged, p.plannedNodes, p.plannedAt = false, slices.Clone(nodes), now
 	measured := make(map[keyspace.NodeID]placement.MeasuredNode, len(nodes))
 	for _, node := range nodes {
 		if entry := c.nodesByID[node.ID]; node.State != placement.NodeDead {
@@ -165,12 +172,13 @@ func (c *cluster) measureNodes(now time.Time, elapsed time.Duration) (liveCount 
 	return len(live)
 }
 
-// recordFilling takes the nodes of a placement.Input that placement.PlanActions has updated.
+// recordFilling takes the nodes of a placement.Input that placement.PlanActions has updated. It also records their blocked repairs.
 func (p *placer) recordFilling(nodes []placement.NodeView) {
 	p.cluster.mutex.Lock()
 	defer p.cluster.mutex.Unlock()
 	for _, node := range nodes {
-		p.cluster.nodesByID[node.ID].isFilling = node.IsFilling
+		entry := p.cluster.nodesByID[node.ID]
+		entry.isFilling, entry.lacksRepairTarget = node.IsFilling, node.LacksRepairTarget
 	}
 }
 

@@ -122,8 +122,10 @@ func (c *cluster) recordReport(entry *nodeEntry, report *wire.NodeReport, now ti
 		if shard.route.Term == route.Term {
 			shard.outage.recordLeader(now, c.getLeaderTransferTimeout())
 		}
-		if served.LearnerLag != nil && shard.route.Term == route.Term && shard.route.Shard.Generation == route.Shard.Generation {
-			shard.move.ObserveLag(*served.LearnerLag, route.Term, now)
+		if shard.route.Term == route.Term && shard.route.Shard.Generation == route.Shard.Generation {
+			if shard.move.ObserveProblem(served.LearnerProblem, route.Term, now); served.LearnerLag != nil {
+				shard.move.ObserveLag(*served.LearnerLag, route.Term, now)
+			}
 		}
 		if served.Load != nil && shard.route.Term == route.Term && bytes.Equal(shard.route.Shard.EndKey, route.Shard.EndKey) {
 			shard.recordLoad(served.Load, now, c.policy.TransferCooldown)

@@ -20,6 +20,7 @@ type shardEntry struct {
 	pending                placement.Action
 	pendingUntil           time.Time
 	move                   placement.MoveOperator
+	refusals               placement.Refusals
 	movedAt, transferredAt time.Time
 	// activeAt is the last time that the shard was not cold, changed its span or began a merge.
 	activeAt time.Time
@@ -51,7 +52,7 @@ func (c *cluster) mergeRoute(route *wire.Route, isTermKnown bool, now time.Time)
 		c.feed.routeChanges.record(route.Shard.ID())
 	}
 	entry.route = &wire.Route{Shard: entry.route.Shard, LeaderNodeId: route.LeaderNodeId, Term: route.Term}
-	entry.pendingUntil, c.hasChanged = time.Time{}, true
+	entry.pendingUntil, entry.refusals, c.hasChanged = time.Time{}, placement.Refusals{}, true
 	return entry
 }
 
@@ -93,7 +94,7 @@ func (c *cluster) mergeDescriptor(descriptor *wire.Descriptor, now time.Time) *s
 	c.countReplicas(descriptor, 1)
 	c.descriptorChanges.record(id)
 	c.feed.routeChanges.record(id)
-	entry.pendingUntil, c.hasChanged = time.Time{}, true
+	entry.pendingUntil, entry.refusals, c.hasChanged = time.Time{}, placement.Refusals{}, true
 	return entry
 }
 
@@ -103,6 +104,16 @@ func (c *cluster) countReplicas(descriptor *wire.Descriptor, change int) {
 		if entry := c.nodesByID[replica.Node()]; entry != nil && !c.isListed(entry) {
 			c.feed.nodeChanges.record(replica.Node())
 		}
+	}
+}
+
+// recordRefusal takes a transfer or a change of replicas that has failed.
+func (c *cluster) recordRefusal(refused placement.Action, err error, now time.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	entry := c.shardsByID[refused.Descriptor.ID()]
+	if entry != nil && entry.route.Shard.Generation == refused.Descriptor.Generation && entry.refusals.Record(refused, err, now) && entry.pending.Add == refused.Add {
+		entry.pendingUntil, c.hasChanged = time.Time{}, true
 	}
 }
 

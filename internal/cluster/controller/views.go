@@ -3,11 +3,14 @@ package controller
 import (
 	"cmp"
 	"math"
+	"math/bits"
+	"slices"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/cluster/placement"
 	"github.com/driftproof/driftproof/internal/cluster/reporting"
+	"github.com/driftproof/driftproof/internal/storage/diskspace"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -19,6 +22,7 @@ const (
 	// The planner sees utilization and disk space in steps, so that noise causes no pass.
 	utilizationSteps = 8
 	spaceStepBytes   = 1 << 30
+	spareBits        = 4
 	// reportCost is the number of requests that load a node as much as one report, with the placement that follows from it.
 	reportCost = 4
 )
@@ -42,6 +46,7 @@ func (n *nodeEntry) getStallDuration() time.Duration {
 func (p *placer) buildNodeView(n *nodeEntry, now time.Time) placement.NodeView {
 	c := p.cluster
 	view := placement.NodeView{ID: keyspace.NodeID(n.node.Id), Zone: n.node.Zone, Mode: n.mode, IsFilling: n.isFilling, HasMerged: now.Sub(n.mergedAt) < c.policy.MergeInterval}
+	view.HasStalledCopy = now.Sub(n.copyStalledAt) < placement.CopyTimeout
 	switch stall := n.getStallDuration(); {
 	// Reports need no disk. A node whose disk hangs is as useless as one that is down.
 	case n.isLive(now) && stall >= max(reporting.LogStallTimeout, c.repairDelay):
@@ -52,6 +57,7 @@ func (p *placer) buildNodeView(n *nodeEntry, now time.Time) placement.NodeView {
 		view.IsClockUnhealthy, view.IsDiskFull = !n.report.ClockHealthy, n.report.DiskFull
 		view.IsDegraded, view.IsCatchingUp, view.DelaysWrites = n.report.Metrics.GetDegradation() != nil, n.report.CatchingUp, n.report.DelaysWrites
 		view.AvailableBytes = (n.report.Metrics.GetDisk().GetAvailableBytes() + spaceStepBytes - 1) / spaceStepBytes * spaceStepBytes
+		view.ReservedBytes = view.AvailableBytes - measureSpareBytes(n.report.Metrics.GetDisk())
 		view.Utilization = math.Round(n.utilization.Process*utilizationSteps) / utilizationSteps
 		view.Capacity = n.capacity.GetCapacity(now)
 		view.IsSettled = n.report.ClockHealthy && n.healthyFor >= settleDelay
@@ -66,6 +72,13 @@ func (p *placer) buildNodeView(n *nodeEntry, now time.Time) placement.NodeView {
 		view.State = placement.NodeSilent
 	}
 	return view
+}
+
+// measureSpareBytes rounds the space for new replicas down to spareBits significant bits.
+func measureSpareBytes(disk *wire.DiskSpace) uint64 {
+	spareBytes := diskspace.Usage{AvailableBytes: disk.GetAvailableBytes(), TotalBytes: disk.GetTotalBytes()}.GetFreeBytes(diskspace.Optional)
+	shift := max(bits.Len64(spareBytes)-spareBits, 0)
+	return spareBytes >> shift << shift
 }
 
 func (p *placer) buildInput(nodes []placement.NodeView, now time.Time) placement.Input {
@@ -96,6 +109,8 @@ func (p *placer) buildShardView(entry *shardEntry, now time.Time) placement.Shar
 		WasMoved: now.Sub(entry.movedAt) < c.policy.MoveCooldown && !isPresplit, IsPresplit: isPresplit,
 		WasTransferred: now.Sub(entry.transferredAt) < c.policy.TransferCooldown, BusyFor: entry.history.GetBusyDuration(now), Nodes: entry.history.Nodes,
 		HasMoveTimedOut: entry.move.HasTimedOut(now), StalledNode: entry.move.FindStalledNode(now), HasLearnerSnapshot: entry.move.HasLearnerSnapshot(),
+		NeedsOtherLeader: entry.move.NeedsOtherLeader(), StallCause: entry.move.GetStallCause(now),
+		RefusedSuccessors: entry.refusals.ListSuccessors(now), Refusal: entry.refusals.Describe(now),
 	}
 	view.Load.Rate = entry.history.ExcludeBurst(entry.load.Rate, now)
 	if view.IsCatalog() {
@@ -109,7 +124,9 @@ func (p *placer) buildShardView(entry *shardEntry, now time.Time) placement.Shar
 	case !now.Before(entry.pendingUntil):
 		view.IsReady = c.isServing(entry, now) && !c.isGrowthBlocked(descriptor)
 	case entry.pending.Operation == wire.Operation_OPERATION_TRANSFER_LEADER:
-		view.Leader = entry.pending.Add
+		if !slices.Contains(view.RefusedSuccessors, entry.pending.Add) {
+			view.Leader = entry.pending.Add
+		}
 	default:
 		view.Incoming, view.Outgoing = entry.pending.Add, entry.pending.Remove
 	}

@@ -82,19 +82,35 @@ func (p *planner) balanceReplicas() {
 	}
 	var groups [][]*nodeLoad
 	for _, zone := range p.zones {
-		groups = append(groups, slices.DeleteFunc(slices.Clone(zone.all), func(node *nodeLoad) bool { return !node.IsActive() }))
+		groups = append(groups, zone.all)
 	}
 	if len(p.zones) != 1 && len(p.zones) != 3 {
-		groups = append(groups, p.active)
+		groups = append(groups, slices.SortedFunc(slices.Values(slices.Concat(groups...)), func(a, b *nodeLoad) int { return cmp.Compare(a.ID, b.ID) }))
+	}
+	for _, group := range groups {
+		markNodesBelowShare(group)
 	}
 	// Load comes first, because both metrics share the limits on copies.
 	for _, metric := range []metric{metricRate, metricSize} {
 		for _, group := range groups {
-			(&balancer{planner: p, metric: metric, nodes: slices.Clone(group)}).balanceGroup()
+			active := slices.DeleteFunc(slices.Clone(group), func(node *nodeLoad) bool { return !node.IsActive() })
+			(&balancer{planner: p, metric: metric, nodes: active}).balanceGroup()
 		}
 	}
 	for _, node := range p.active {
 		node.IsFilling = node.IsFilling && (node.lacksShare || node.moveCount > 0)
+	}
+}
+
+// markNodesBelowShare counts the nodes that are only briefly inactive too. Without them, a filling node could be its own mean.
+func markNodesBelowShare(group []*nodeLoad) {
+	lasting := slices.DeleteFunc(slices.Clone(group), func(node *nodeLoad) bool { return node.isLost() || node.isLeaving() || node.isReserved })
+	var mean float64
+	for _, node := range lasting {
+		mean += node.totals[metricSize] / float64(len(lasting))
+	}
+	for _, node := range lasting {
+		node.lacksShare = node.lacksShare || node.totals[metricSize] < (1-tolerances[metricSize])*mean
 	}
 }
 
@@ -171,7 +187,8 @@ func (b *balancer) shouldMove(shard *ShardView, source, target *nodeLoad) bool {
 // listMovableShards returns the heaviest first.
 func (b *balancer) listMovableShards(source, target *nodeLoad) (shards []*ShardView) {
 	for _, shard := range source.shards {
-		if b.shouldMove(shard, source, target) && !shard.isPaired && b.isMovable(shard) && !slices.Contains(shard.members, target) && shard.StalledNode == 0 {
+		if b.shouldMove(shard, source, target) && !shard.isPaired && b.isMovable(shard) && !slices.Contains(shard.members, target) && shard.StalledNode == 0 &&
+			target.hasSpaceFor(shard) {
 			shards = append(shards, shard)
 		}
 	}
@@ -266,7 +283,7 @@ func (b *balancer) considerMove(shard *ShardView, source, target *nodeLoad, memb
 		index := slices.IndexFunc(shard.members, func(node *nodeLoad) bool {
 			return node.Zone == receiver.Zone && !slices.Contains(members, node) && !slices.Contains(givers, node)
 		})
-		if index < 0 || !receiver.canReceive() {
+		if index < 0 || !receiver.canReceive() || !receiver.hasSpaceFor(shard) {
 			return
 		}
 		giver := shard.members[index]

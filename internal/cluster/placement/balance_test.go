@@ -325,3 +325,14 @@ func TestEmptyDegradedNodesHideNoOtherTarget(t *testing.T) {
 		require.Equal(t, node.IsDegraded, m.countReplicas(node.ID) == 0, "node %d", node.ID)
 	}
 }
+
+func TestNewNodeKeepsFillingAfterItsZoneWasBrieflyInactive(t *testing.T) {
+	m := newModel(t, 300, 1, 1, 1)
+	added := m.addNode("c")
+	m.applyPass(t)
+	m.setState(NodeSilent, 3)
+	m.converge(t)
+	m.setState(NodeLive, 3)
+	m.converge(t)
+	require.InDelta(t, 150, m.countReplicas(added), 20)
+}

@@ -11,15 +11,10 @@ import (
 // replaceLeavingVoter moves a replica off a node that is being decommissioned, without reducing the spread over zones.
 func (p *planner) replaceLeavingVoter(shard *ShardView) {
 	for _, node := range shard.members {
-		if node.isLeaving() && p.moveReplica(shard, node, p.makeSpreadFilter(shard, node)) {
+		if node.isLeaving() && p.moveReplica(shard, node, acceptAnyZone) {
 			return
 		}
 	}
-}
-
-func (p *planner) makeSpreadFilter(shard *ShardView, source *nodeLoad) zoneFilter {
-	otherCount := p.countVoters(shard.Descriptor, source.Zone, source.ID)
-	return func(_ *zoneNodes, voterCount int) bool { return voterCount <= otherCount }
 }
 
 // hasSurplusVoter is true only for the catalog, once its nodes cannot hold five voters. No shard shrinks below three.
@@ -90,22 +85,27 @@ func FindNodeBlocker(input Input, id keyspace.NodeID) (blocker string) {
 func (p *planner) findBlocker(shard *ShardView, node *nodeLoad) string {
 	id := shard.Descriptor.ShardId
 	isUp := func(replica *wire.Replica) bool { return p.getNode(replica.Node()).State <= NodeStarting }
-	accepts := p.makeSpreadFilter(shard, node)
+	accepts := acceptAnyZone
 	if node.State == NodeRetired {
 		accepts = p.makeRepairFilter(shard, node)
 	}
 	switch {
 	case !node.isLeaving() && node.State != NodeRetired:
-		if successor := p.findSuccessor(shard); shard.Leader == node.ID && shard.IsReady && (successor == nil || successor.IsDegraded) {
+		if successor := p.findSuccessor(shard, nil); shard.Leader == node.ID && shard.IsReady && (successor == nil || successor.IsDegraded) {
 			return fmt.Sprintf("shard %d has no other voter on a node that is live, not drained, not slow and has a healthy clock", id)
+		}
+		if shard.Leader == node.ID {
+			return shard.Refusal
 		}
 	case !shard.Descriptor.HasQuorum(isUp):
 		return fmt.Sprintf("shard %d has no live majority, so its replicas cannot be changed or confirmed", id)
 	case shard.StalledNode != 0 && shard.Descriptor.FindByNode(node.ID) != nil && findChangingReplica(shard.Descriptor) != nil:
-		return DescribeStalledLearner(shard.Descriptor, shard.StalledNode)
+		return DescribeStalledLearner(shard.Descriptor, shard.StalledNode, shard.StallCause)
 	case slices.Contains(shard.members, node) && p.findSurplusVoter(shard) == nil && p.selectTarget(shard, node, accepts) == nil:
 		return fmt.Sprintf("no node can take the replica of shard %d: that needs another live node, with free disk space and a healthy clock, "+
 			"in zone %q or in a zone that the shard does not use, and not at the address of a retired node that still has replicas", id, node.Zone)
+	case shard.Descriptor.FindByNode(node.ID) != nil:
+		return shard.Refusal
 	}
 	return ""
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -15,13 +16,13 @@ const (
 	leaderCountPasses = 24
 )
 
-// findSuccessor returns the voter with the least load among those that can lead and are not leaving the shard, or nil.
+// findSuccessor returns the voter with the least load among those that can lead, are not leaving the shard and are not excluded, or nil.
 // A degraded one is the last choice.
-func (p *planner) findSuccessor(shard *ShardView) (best *nodeLoad) {
+func (p *planner) findSuccessor(shard *ShardView, excluded []keyspace.NodeID) (best *nodeLoad) {
 	shedsLeaders := func(node *nodeLoad) bool { return node.IsDegraded || node.IsDiskFull }
 	for _, node := range shard.members {
 		canLead := node.State == NodeLive && !node.IsClockUnhealthy && node.Mode == wire.NodeMode_NODE_MODE_ACTIVE
-		if !canLead || node.ID == shard.Leader || !shard.Descriptor.FindByNode(node.ID).IsVoter() {
+		if !canLead || node.ID == shard.Leader || !shard.Descriptor.FindByNode(node.ID).IsVoter() || slices.Contains(excluded, node.ID) {
 			continue
 		}
 		if best != nil && shedsLeaders(best) != shedsLeaders(node) {
@@ -35,12 +36,21 @@ func (p *planner) findSuccessor(shard *ShardView) (best *nodeLoad) {
 	return best
 }
 
-// drainLeader moves a leadership, the catalog's too, off a node that is drained or leaving.
-func (p *planner) drainLeader(shard *ShardView) {
+// drainLeader moves a leadership, the catalog's too, off a node that is drained or leaving. It tries each successor once, and then yields to repairs.
+func (p *planner) drainLeader(shard *ShardView) { p.drainLeaderExcept(shard, shard.RefusedSuccessors) }
+
+// retryDrain repeats the transfer that was refused longest ago.
+func (p *planner) retryDrain(shard *ShardView) {
+	for index := 1; index <= len(shard.RefusedSuccessors) && shard.IsReady; index++ {
+		p.drainLeaderExcept(shard, shard.RefusedSuccessors[index:])
+	}
+}
+
+func (p *planner) drainLeaderExcept(shard *ShardView, excluded []keyspace.NodeID) {
 	if p.getNode(shard.Leader).Mode == wire.NodeMode_NODE_MODE_ACTIVE {
 		return
 	}
-	if target := p.findSuccessor(shard); target != nil {
+	if target := p.findSuccessor(shard, excluded); target != nil {
 		p.transferLeader(shard, target)
 	}
 }

@@ -86,7 +86,7 @@ func (p *planner) continueMove(shard *ShardView) {
 		return
 	}
 	shard.IsReady = false
-	if target := p.findSuccessor(shard); target != nil && !target.IsDegraded && !slices.Contains(shard.Destination, shard.Leader) {
+	if target := p.findSuccessor(shard, shard.RefusedSuccessors); target != nil && !target.IsDegraded && !slices.Contains(shard.Destination, shard.Leader) {
 		p.transferLeader(shard, target)
 		return
 	}

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -9,12 +10,12 @@ import (
 )
 
 // A move can stall for many reasons that the controller cannot see, such as two clocks that disagree only with each other.
-// It therefore judges progress and no cause: see journal/decisions/move-operator.md.
+// It therefore judges progress, and only passes causes on: see journal/decisions/move-operator.md.
 
 const (
 	// CopyTimeout is how long a learner may take to receive its Raft snapshot, which may wait behind others.
 	CopyTimeout = 10 * time.Minute
-	// StepTimeout is how long the rest of a move may make no progress. A leader delays a doubtful promotion by half as much.
+	// StepTimeout is how long a copy may have a problem, and the rest of a move may make no progress. A leader delays a doubtful promotion by half as much.
 	StepTimeout = 20 * time.Second
 	// Both double with each consecutive timeout of one shard, which bounds the copies that are repeated in vain.
 	maxTimeoutDoublings = 6
@@ -30,9 +31,16 @@ type MoveOperator struct {
 	// lowestLag is the fewest entries that the learner has lacked in term. term is 0 until the learner has its snapshot.
 	lowestLag, term uint64
 	progressAt      time.Time
+	// problem is the last that the leader of problemTerm has reported, or nil. It has reported one without interruption since problemSince.
+	problem      *wire.LearnerProblem
+	problemSince time.Time
+	// firstTerm is that of the first report of the learner, or 0.
+	problemTerm, firstTerm uint64
 	// stalledNode had the last of timeoutCount learners that timed out since the last promotion, or is 0.
 	stalledNode  keyspace.NodeID
 	timeoutCount int
+	// stallCause is that learner's problem, or "".
+	stallCause string
 }
 
 // SetDestination takes the Destination of each Action. Repeating an action is no progress.
@@ -48,7 +56,7 @@ func (m *MoveOperator) ObserveDescriptor(descriptor *wire.Descriptor, now time.T
 	if m.learner != nil {
 		switch current := descriptor.FindByID(m.learner.ID()); {
 		case current == nil && m.HasTimedOut(now):
-			m.stalledNode = m.learner.Node()
+			m.stalledNode, m.stallCause = m.learner.Node(), m.problem.GetCause()
 			m.timeoutCount++
 		case current == nil:
 		case current.ID() == descriptor.FindNewestLearner().ID():
@@ -59,6 +67,20 @@ func (m *MoveOperator) ObserveDescriptor(descriptor *wire.Descriptor, now time.T
 		}
 	}
 	m.learner, m.term, m.progressAt = descriptor.FindNewestLearner(), 0, now
+	m.problem, m.firstTerm = nil, 0
+}
+
+// ObserveProblem takes the wire.ShardReport.LearnerProblem of the leader of term, which may be nil.
+func (m *MoveOperator) ObserveProblem(problem *wire.LearnerProblem, term uint64, now time.Time) {
+	if m.problem == nil || term != m.problemTerm {
+		m.problemSince = now
+	}
+	m.problem, m.problemTerm, m.firstTerm = problem, term, cmp.Or(m.firstTerm, term)
+}
+
+// NeedsOtherLeader reports whether the only leader that the learner has had cannot reach it.
+func (m *MoveOperator) NeedsOtherLeader() bool {
+	return m.problem.GetIsUnreachable() && m.problemTerm == m.firstTerm
 }
 
 // ObserveLag takes the wire.ShardReport.LearnerLag of the leader of term. A new leader judges a promotion anew.
@@ -70,11 +92,14 @@ func (m *MoveOperator) ObserveLag(lag, term uint64, now time.Time) {
 
 // HasTimedOut reports whether the shard has a learner or a destination, and has passed its deadline.
 func (m *MoveOperator) HasTimedOut(now time.Time) bool {
-	timeout := StepTimeout
+	timeout, doublingCount := StepTimeout, min(m.timeoutCount, maxTimeoutDoublings)
+	if m.learner != nil && m.problem != nil && now.Sub(m.problemSince) >= StepTimeout<<doublingCount {
+		return true
+	}
 	if m.learner != nil && m.term == 0 {
 		timeout = CopyTimeout
 	}
-	return (m.learner != nil || m.Destination != nil) && now.Sub(m.progressAt) >= timeout<<min(m.timeoutCount, maxTimeoutDoublings)
+	return (m.learner != nil || m.Destination != nil) && now.Sub(m.progressAt) >= timeout<<doublingCount
 }
 
 // HasLearner reports whether the shard has a learner now.
@@ -94,8 +119,16 @@ func (m *MoveOperator) FindStalledNode(now time.Time) keyspace.NodeID {
 	return 0
 }
 
-// DescribeStalledLearner returns the warning for a learner on node that has timed out.
-func DescribeStalledLearner(shard *wire.Descriptor, node keyspace.NodeID) string {
-	return fmt.Sprintf("a new replica of shard %d on node %d stopped making progress toward a voter, so the copy starts again; "+
-		"check that node's disk, its clock and its connection to the shard's leader", shard.ShardId, node)
+// GetStallCause returns the problem of the learner of FindStalledNode, or "" if its leader has reported none.
+func (m *MoveOperator) GetStallCause(now time.Time) string {
+	if m.learner != nil && m.HasTimedOut(now) {
+		return m.problem.GetCause()
+	}
+	return m.stallCause
+}
+
+// DescribeStalledLearner returns the warning for a learner on node that has timed out. cause may be "".
+func DescribeStalledLearner(shard *wire.Descriptor, node keyspace.NodeID, cause string) string {
+	return fmt.Sprintf("a new replica of shard %d on node %d stopped making progress toward a voter, so the copy starts again; %s",
+		shard.ShardId, node, cmp.Or(cause, "check that node's disk, its clock and its connection to the shard's leader"))
 }

@@ -49,6 +49,12 @@ type NodeView struct {
 	Capacity float64
 	// AvailableBytes is the disk space left, or 0 if that is unknown.
 	AvailableBytes uint64
+	// ReservedBytes is the part of it that new replicas may not use.
+	ReservedBytes uint64
+	// HasStalledCopy is set for CopyTimeout after a learner on the node has timed out.
+	HasStalledCopy bool
+	// LacksRepairTarget is set by the planner for a lost node, if its zone has live nodes but none can take one of its replicas.
+	LacksRepairTarget bool
 	// isReserved is set by the planner: see reservation.go.
 	isReserved bool
 	// IsProvisional is set while a shard lists an earlier ID at the node's address. If that one's volume is mounted again, it hides this node's data.
@@ -92,8 +98,12 @@ type ShardView struct {
 	// IsCold is set once the shard has had little load and the same span for Policy.MergeDelay.
 	IsCold bool
 	// These follow from its MoveOperator.
-	HasMoveTimedOut, HasLearnerSnapshot bool
-	StalledNode                         keyspace.NodeID
+	HasMoveTimedOut, HasLearnerSnapshot, NeedsOtherLeader bool
+	StallCause                                            string
+	StalledNode                                           keyspace.NodeID
+	// RefusedSuccessors and Refusal follow from its Refusals.
+	RefusedSuccessors []keyspace.NodeID
+	Refusal           string
 	// startsCooldown is set by the planner for the action of this pass.
 	startsCooldown bool
 	// isPaired is set by the planner for a shard that is about to merge.
@@ -153,6 +163,8 @@ type nodeLoad struct {
 	// totals sums the weights of the node's replicas.
 	totals      weights
 	storedBytes uint64
+	// incomingBytes is the size of the copies in moveCount that the node receives.
+	incomingBytes uint64
 	// isRecovering is set if the node, or another voter of one of its shards, is catching up.
 	isRecovering bool
 	// lacksShare is set for a filling node whose size this pass has found below the mean.
@@ -161,6 +173,10 @@ type nodeLoad struct {
 	moveCount int
 	// transferCount counts the transfers planned from or to the node.
 	transferCount int
+}
+
+func (n *nodeLoad) hasSpaceFor(shard *ShardView) bool {
+	return n.AvailableBytes == 0 || n.ReservedBytes+n.incomingBytes+shard.Load.SizeBytes < n.AvailableBytes
 }
 
 func (n *nodeLoad) hasDataShard() bool {
@@ -205,6 +221,7 @@ func PlanActions(input Input) []Action {
 		p.visitReadyShards(p.splitMovingShard)
 	}
 	p.planRepairs()
+	p.visitReadyShards(p.retryDrain)
 	p.visitReadyShards(p.continueMove)
 	p.planSplits(p.selectBoundary)
 	p.planSplits(p.selectSizeSplitKey)
@@ -217,7 +234,8 @@ func PlanActions(input Input) []Action {
 		p.planSplits(p.selectLoadSplitKey)
 	}
 	for index := range input.Nodes {
-		input.Nodes[index].IsFilling = p.nodesByID[input.Nodes[index].ID].IsFilling
+		planned := p.nodesByID[input.Nodes[index].ID]
+		input.Nodes[index].IsFilling, input.Nodes[index].LacksRepairTarget = planned.IsFilling, planned.LacksRepairTarget
 	}
 	return p.actions
 }
@@ -366,6 +384,7 @@ func (p *planner) countMove(shard *ShardView, members []*nodeLoad, isReceiving f
 	for _, node := range members {
 		if isReceiving(node) {
 			node.moveCount++
+			node.incomingBytes += shard.Load.SizeBytes
 			isMoving = true
 		}
 	}

@@ -40,6 +40,9 @@ func (p *planner) superviseChange(shard *ShardView) {
 		return
 	}
 	shard.IsReady = false
+	if p.transferTowardLearner(shard) {
+		return
+	}
 	for _, learner := range descriptor.ListLearners() {
 		hasTimedOut := shard.HasMoveTimedOut && learner == descriptor.FindNewestLearner()
 		if hasTimedOut || !p.canKeepLearner(p.getNode(learner.Node()), learner) || p.delaysRepair(shard, learner) {
@@ -54,6 +57,24 @@ func (p *planner) superviseChange(shard *ShardView) {
 			p.addLearner(shard, &nodeLoad{}, target)
 		}
 	}
+}
+
+// transferTowardLearner tries another leader for a live learner that this one cannot reach, if no other node can take its place.
+func (p *planner) transferTowardLearner(shard *ShardView) bool {
+	learner := shard.Descriptor.FindNewestLearner()
+	if !shard.NeedsOtherLeader || learner == nil {
+		return false
+	}
+	node, source, accepts := p.getNode(learner.Node()), p.getNode(keyspace.NodeID(learner.ReplacesNodeId)), acceptAnyZone
+	if source.isLost() {
+		accepts = p.makeRepairFilter(shard, source)
+	}
+	successor := p.findSuccessor(shard, shard.RefusedSuccessors)
+	if !node.HasStalledCopy || node.State != NodeLive || successor == nil || p.selectTarget(shard, source, accepts) != nil {
+		return false
+	}
+	p.transferLeader(shard, successor)
+	return true
 }
 
 // canKeepLearner waits for a silent node only if the voter that the learner replaces is not live either.
@@ -87,16 +108,18 @@ func (p *planner) replaceLostVoter(shard *ShardView) {
 // makeRepairFilter stays in the lost voter's zone or goes to one that the shard does not use. Another zone
 // would add no tolerance of a zone failure, so it is the last resort for a voter that cannot return.
 func (p *planner) makeRepairFilter(shard *ShardView, lost *nodeLoad) zoneFilter {
-	acceptsAnyZone := lost.State == NodeRetired && !p.hasSpareNode(lost.Zone, shard.Descriptor)
+	acceptsAnyZone := lost.State == NodeRetired && !p.hasSpareNode(lost.Zone, shard.Descriptor, false)
 	return func(zone *zoneNodes, voterCount int) bool {
 		return zone.name == lost.Zone || voterCount == 0 || acceptsAnyZone
 	}
 }
 
-// hasSpareNode reports whether a node of zone, live or not, could take a replica of the shard.
-func (p *planner) hasSpareNode(zone string, descriptor *wire.Descriptor) bool {
+// hasSpareNode reports whether a node of zone could take a replica of the shard, if it were live and fit.
+func (p *planner) hasSpareNode(zone string, descriptor *wire.Descriptor, mustBeLive bool) bool {
 	index := slices.IndexFunc(p.zones, func(candidate *zoneNodes) bool { return candidate.name == zone })
-	return index >= 0 && slices.ContainsFunc(p.zones[index].all, func(node *nodeLoad) bool { return descriptor.FindByNode(node.ID) == nil && !node.isLeaving() })
+	return index >= 0 && slices.ContainsFunc(p.zones[index].all, func(node *nodeLoad) bool {
+		return descriptor.FindByNode(node.ID) == nil && !node.isLeaving() && (!mustBeLive || (node.IsSettled && !node.isReserved))
+	})
 }
 
 func (p *planner) addMissingVoter(shard *ShardView) {
@@ -138,6 +161,9 @@ func (p *planner) moveReplica(shard *ShardView, source *nodeLoad, accepts zoneFi
 		return false
 	}
 	target := p.selectTarget(shard, source, accepts)
+	if target == nil && source.isLost() && !source.LacksRepairTarget {
+		source.LacksRepairTarget = p.hasSpareNode(source.Zone, shard.Descriptor, true)
+	}
 	if target == nil || target.State == NodeStarting || target.moveCount >= maxNodeMoves {
 		return false
 	}
@@ -151,29 +177,40 @@ func (p *planner) addLearner(shard *ShardView, source, target *nodeLoad) {
 	p.emitChange(shard, target.ID, source.ID)
 }
 
-// selectTarget prefers the zone with the fewest voters, then the zone of source, then the node with the lowest cost.
+// selectTarget prefers the zone with the fewest voters, then a node whose copies have not stalled, then the zone of source, then the node with the lowest cost.
 func (p *planner) selectTarget(shard *ShardView, source *nodeLoad, accepts zoneFilter) *nodeLoad {
 	descriptor := shard.Descriptor
 	var best *nodeLoad
-	var bestRank [3]int
+	var bestRank [4]int
 	for _, zone := range p.zones {
-		rank := [3]int{p.countVoters(descriptor, zone.name, source.ID), 1}
+		rank := [4]int{p.countVoters(descriptor, zone.name, source.ID), 0, 1}
 		if !accepts(zone, rank[0]) || !p.keepsZoneSpread(descriptor, zone.all[0].ID, source.ID) {
 			continue
 		}
 		if zone.name == source.Zone {
-			rank[1] = 0
+			rank[2] = 0
 		}
 		for _, node := range zone.targets {
-			if descriptor.FindByNode(node.ID) != nil || (node.IsProvisional && p.needsLastingTarget(descriptor, source)) {
+			if descriptor.FindByNode(node.ID) != nil || !node.hasSpaceFor(shard) || (node.IsProvisional && p.needsLastingTarget(descriptor, source)) {
 				continue
 			}
-			if rank[2] = p.computeCost(shard, source, node); best == nil || slices.Compare(rank[:], bestRank[:]) < 0 {
+			if rank[1], rank[3] = rankStall(shard, node), p.computeCost(shard, source, node); best == nil || slices.Compare(rank[:], bestRank[:]) < 0 {
 				best, bestRank = node, rank
 			}
 		}
 	}
 	return best
+}
+
+// rankStall puts the node on which the shard's own last learner timed out behind those on which another shard's did.
+func rankStall(shard *ShardView, node *nodeLoad) int {
+	switch {
+	case node.ID == shard.StalledNode:
+		return 2
+	case node.HasStalledCopy:
+		return 1
+	}
+	return 0
 }
 
 // needsLastingTarget reports whether source works, and the shard has no majority without it and its voters on provisional nodes.
@@ -185,11 +222,8 @@ func (p *planner) needsLastingTarget(descriptor *wire.Descriptor, source *nodeLo
 }
 
 // computeCost is target's replica count, plus a penalty if the replica would give it a new peer.
-// A node on which the shard's last learner timed out costs more than any other, and a degraded one more than the rest.
+// A degraded node costs more than any other.
 func (p *planner) computeCost(shard *ShardView, source, target *nodeLoad) int {
-	if target.ID == shard.StalledNode {
-		return math.MaxInt
-	}
 	if target.IsDegraded {
 		return math.MaxInt/2 + target.replicaCount
 	}

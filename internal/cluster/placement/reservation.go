@@ -79,7 +79,7 @@ func (p *planner) reserveSecondNode() {
 func (p *planner) drainReservedNode(shard *ShardView) {
 	for _, node := range shard.members {
 		if node.isReserved && !node.isRecovering && !shard.IsCatalog() && shard.Destination == nil && p.moveCount < maxClusterOptionalMoves &&
-			p.moveReplica(shard, node, p.makeSpreadFilter(shard, node)) {
+			p.moveReplica(shard, node, acceptAnyZone) {
 			return
 		}
 	}

@@ -142,3 +142,17 @@ func TestRepairPrefersATargetThatIsNotDegraded(t *testing.T) {
 	}
 	require.Equal(t, []keyspace.NodeID{5}, slices.Compact(targets))
 }
+
+func TestZoneIsReplacedByAnother(t *testing.T) {
+	m := newModel(t, 6, 2, 2, 2)
+	m.addNode("d")
+	m.addNode("d")
+	m.converge(t)
+	require.Equal(t, 4, m.countZones(m.Shards[0].Descriptor))
+	m.Nodes[4].Mode, m.Nodes[5].Mode = wire.NodeMode_NODE_MODE_DECOMMISSIONED, wire.NodeMode_NODE_MODE_DECOMMISSIONED
+	m.converge(t)
+	require.Zero(t, m.countReplicas(5)+m.countReplicas(6))
+	for _, shard := range m.Shards {
+		require.Equal(t, 3, m.countZones(shard.Descriptor))
+	}
+}

@@ -16,6 +16,7 @@ type descriptorChanger struct {
 	leader        *leadership
 	quorumHistory quorumHistory
 	lagProbe      lagProbe
+	learnerCopy   learnerCopy
 	mergeWait     mergeWait
 }
 

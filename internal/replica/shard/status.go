@@ -29,6 +29,8 @@ type Status struct {
 	// HasLearnerSnapshot is set on a leader whose newest learner has its snapshot. That learner lacks LearnerLag applied entries.
 	HasLearnerSnapshot bool
 	LearnerLag         uint64
+	// LearnerProblem is that of wire.ShardReport.
+	LearnerProblem *wire.LearnerProblem
 	// HasGarbage is set if a higher watermark would free something.
 	HasGarbage bool
 	// IsWatermarkEarly is that of wire.ShardState.
@@ -56,7 +58,9 @@ func (r *Replica) makeStatus() Status {
 		HasGarbage: r.hasGarbage(), IsWatermarkEarly: r.state.IsWatermarkEarly, ImplicitWatermarkAt: r.cleanup.nextAt + implicitDelay,
 	}
 	if learner := r.state.Shard.FindNewestLearner(); learner != nil && r.leader != nil {
-		status.LearnerLag, status.HasLearnerSnapshot = r.leader.MeasureLag(learner)
+		if status.LearnerLag, status.HasLearnerSnapshot = r.leader.MeasureLag(learner); !status.HasLearnerSnapshot {
+			status.LearnerProblem = r.findLearnerProblem(learner)
+		}
 	}
 	return status
 }

@@ -50,8 +50,12 @@ func (w *worker) SendMessage(to keyspace.NodeID, id keyspace.ShardID, message co
 }
 
 func (w *worker) SendSnapshot(from *shard.Replica, to *wire.Replica) {
-	isNeeded := !from.Member.HasQuorumWithSpace(to.ID())
-	w.afterCommit = append(w.afterCommit, func() { w.store.sender.startSnapshot(from, to, isNeeded) })
+	job := &snapshotJob{from: from, to: to, isNeededForQuorum: !from.Member.HasQuorumWithSpace(to.ID()), isRequested: from.CanAppendTo(to)}
+	if status := from.Member.GetStatus(); status.IsLeader {
+		job.leaderTerm = status.Term
+	}
+	from.RecordSnapshotProgress(to, false)
+	w.afterCommit = append(w.afterCommit, func() { w.store.sender.startSnapshot(job) })
 }
 
 func (w *worker) StartFetch(replica *shard.Replica, fetch *consensus.Fetch) {

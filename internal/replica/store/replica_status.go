@@ -25,9 +25,10 @@ type ReplicaStatus struct {
 	IsMerging bool
 	// RequestCount counts the requests that the replica has taken as leader since it was opened.
 	RequestCount uint64
-	// HasLearnerSnapshot and LearnerLag are those of shard.Status.
+	// HasLearnerSnapshot, LearnerLag and LearnerProblem are those of shard.Status.
 	HasLearnerSnapshot bool
 	LearnerLag         uint64
+	LearnerProblem     *wire.LearnerProblem
 	// HasCaughtUp is that of shard.Status.
 	HasCaughtUp bool
 	// IsRecovering is set from a start without proof that the disk is current until the replica has caught up (R3).
@@ -46,7 +47,7 @@ func (s *Store) describeReplica(replica *shard.Replica, now time.Duration) Repli
 		Route: status.Route(), Replica: status.Replica, IsLeader: status.IsLeader, IsServing: status.IsServing, Watermark: watermark, HasGarbage: status.HasGarbage,
 		HasTenantRetention: status.IsServing && s.safePoints.effective.Load().hasRetentionHold(status.View.Span),
 		IsMerging:          status.Merge != nil, RequestCount: replica.RequestCount(), HasLearnerSnapshot: status.HasLearnerSnapshot, LearnerLag: status.LearnerLag,
-		HasCaughtUp: status.HasCaughtUp, IsRecovering: status.Recovery != nil, AwaitedNodes: status.Recovery.GetAwaitedNodes(),
+		LearnerProblem: status.LearnerProblem, HasCaughtUp: status.HasCaughtUp, IsRecovering: status.Recovery != nil, AwaitedNodes: status.Recovery.GetAwaitedNodes(),
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/replica/consensus"
-	"github.com/driftproof/driftproof/internal/replica/lease"
 	"github.com/driftproof/driftproof/internal/storage/mvcc"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -26,7 +25,7 @@ type installation struct {
 //
 // Raft never sees the snapshot. It gets an empty append after the snapshot's
 // last entry instead, which it acknowledges once the realigned log is durable (S5).
-func (r *snapshotReceiver) installSnapshot(from keyspace.NodeID, boot lease.BootID, t *transfer) error {
+func (r *snapshotReceiver) installSnapshot(t *transfer) error {
 	s, header, state := r.store, t.header, t.header.State
 	w, to := s.findWorker(state.Shard.ID()), keyspace.ReplicaID(header.ToReplicaId)
 	var plan installation
@@ -48,10 +47,11 @@ func (r *snapshotReceiver) installSnapshot(from keyspace.NodeID, boot lease.Boot
 			plan.slot.isBusy, plan.slot.early = false, nil
 			s.check(w.openReplica(plan.slot, makeStoredShard(header)))
 		}
-		if header.Term != 0 {
-			probe := consensus.NewRaftMessage(raftpb.MsgApp, keyspace.ReplicaID(header.FromReplicaId), to, header.Term)
+		// A later leader's log has the snapshot's last entry too, because that is committed.
+		for _, leader := range r.listLeaders(t) {
+			probe := consensus.NewRaftMessage(raftpb.MsgApp, leader.replica, to, leader.term)
 			probe.Index, probe.LogTerm, probe.Commit = new(state.AppliedIndex), new(state.AppliedTerm), new(state.AppliedIndex)
-			w.deliver(envelope{node: from, shard: state.Shard.ID(), message: consensus.Message{Raft: probe}, boot: boot})
+			w.deliver(envelope{node: leader.node, shard: state.Shard.ID(), message: consensus.Message{Raft: probe}, boot: leader.boot})
 		}
 	}})
 	return nil

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/base/clusterversion"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/replica/lease"
 	"github.com/driftproof/driftproof/internal/storage/diskspace"
@@ -27,14 +28,27 @@ const (
 
 // transfer is a snapshot that is being staged.
 type transfer struct {
-	id            uint64
-	header        *wire.SnapshotHeader
-	staged        *mvcc.Import
+	id     uint64
+	sender snapshotOrigin
+	header *wire.SnapshotHeader
+	staged *mvcc.Import
+	// The receiver's mutex guards the rest. isBusy is set while a task handles a part, and so owns staged.
+	isBusy        bool
 	nextPartIndex uint64
 	usedAt        time.Duration
+	// deferred is the newest leader whose own snapshot had to wait for this one. Its term is 0 if there is none.
+	deferred snapshotOrigin
 }
 
-// snapshotReceiver holds transfers between their parts. A task that handles a part owns its transfer meanwhile.
+// snapshotOrigin is the sender of a header. term is its term as leader, or 0.
+type snapshotOrigin struct {
+	node    keyspace.NodeID
+	boot    lease.BootID
+	replica keyspace.ReplicaID
+	term    uint64
+}
+
+// snapshotReceiver holds the transfers in progress.
 type snapshotReceiver struct {
 	store     *Store
 	mutex     sync.Mutex
@@ -69,26 +83,69 @@ func (r *snapshotReceiver) put(t *transfer) {
 	r.transfers = append(r.transfers, t)
 }
 
-// take removes the transfers that match, and also returns how many remain.
-func (r *snapshotReceiver) take(matches func(*transfer) bool) (taken []*transfer, remainingCount int) {
+// acquire returns the transfer that expects part, or nil. The caller must release it.
+func (r *snapshotReceiver) acquire(part *wire.SnapshotPart) *transfer {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	for _, t := range r.transfers {
+		if t.id == part.TransferId && t.nextPartIndex == part.PartIndex && !t.isBusy {
+			t.isBusy = true
+			return t
+		}
+	}
+	return nil
+}
+
+func (r *snapshotReceiver) release(t *transfer, hasEnded bool) {
+	if hasEnded {
+		t.staged.Abort() // Does nothing after Install.
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	t.isBusy, t.nextPartIndex, t.usedAt = false, t.nextPartIndex+1, r.store.ReadMonotonic()
+	r.transfers = slices.DeleteFunc(r.transfers, func(other *transfer) bool { return hasEnded && other == t })
+}
+
+// abort ends the transfers that match and are not busy, and returns how many remain.
+func (r *snapshotReceiver) abort(matches func(*transfer) bool) (remainingCount int) {
+	var aborted []*transfer
+	r.mutex.Lock()
 	r.transfers = slices.DeleteFunc(r.transfers, func(t *transfer) bool {
-		isMatch := matches(t)
+		isMatch := !t.isBusy && matches(t)
 		if isMatch {
-			taken = append(taken, t)
+			aborted = append(aborted, t)
 		}
 		return isMatch
 	})
-	return taken, len(r.transfers)
-}
-
-func (r *snapshotReceiver) abort(matches func(*transfer) bool) (remainingCount int) {
-	taken, remainingCount := r.take(matches)
-	for _, t := range taken {
+	remainingCount = len(r.transfers)
+	r.mutex.Unlock()
+	for _, t := range aborted {
 		t.staged.Abort()
 	}
 	return remainingCount
+}
+
+// deferToRunningTransfer reports whether another live node is sending the replica that header is for. A change of leader then discards no progress.
+func (r *snapshotReceiver) deferToRunningTransfer(sender snapshotOrigin, header *wire.SnapshotHeader) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, t := range r.transfers {
+		isSameReplica := t.header.State.Shard.ShardId == header.State.Shard.ShardId && t.header.ToReplicaId == header.ToReplicaId
+		if peer := r.store.peers.GetView().GetPeer(t.sender.node); isSameReplica && t.sender.node != sender.node && peer.IsAlive() && peer.Boot == t.sender.boot {
+			if sender.term > max(t.deferred.term, t.sender.term) && sender.term >= max(t.header.State.AppliedTerm, t.header.State.MinTerm) {
+				t.deferred = sender
+			}
+			return true
+		}
+	}
+	return false
+}
+
+// listLeaders returns the senders that wait for t as leaders, the newest last.
+func (r *snapshotReceiver) listLeaders(t *transfer) []snapshotOrigin {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.DeleteFunc([]snapshotOrigin{t.sender, t.deferred}, func(sender snapshotOrigin) bool { return sender.term == 0 })
 }
 
 func (r *snapshotReceiver) abortAll() { r.abort(func(*transfer) bool { return true }) }
@@ -111,30 +168,32 @@ func (s *Store) HandleCall(ctx context.Context, from keyspace.NodeID, payload []
 	if s.admitFrame(from, origin, s.config.Clock.Read()) {
 		s.tasks.Run(func() { err = s.receiver.receivePart(from, origin.Boot, &part) })
 	}
+	if errors.Is(err, errSnapshotDeferred) && s.config.VersionGate.IsActive(clusterversion.Guarded) {
+		return wire.Marshal(&wire.SnapshotAnswer{IsDeferred: true}), nil
+	}
 	return nil, err
 }
 
-func (r *snapshotReceiver) receivePart(from keyspace.NodeID, boot lease.BootID, part *wire.SnapshotPart) error {
+func (r *snapshotReceiver) receivePart(from keyspace.NodeID, boot lease.BootID, part *wire.SnapshotPart) (err error) {
 	s := r.store
 	if part.Header != nil {
 		r.waitForCompactions(s.config.Engine.IsNearWriteStall)
-		return r.beginTransfer(from, part.TransferId, part.Header.CloneVT())
+		sender := snapshotOrigin{node: from, boot: boot, replica: keyspace.ReplicaID(part.Header.FromReplicaId), term: part.Header.Term}
+		return r.beginTransfer(sender, part.TransferId, part.Header.CloneVT())
 	}
-	taken, _ := r.take(func(t *transfer) bool { return t.id == part.TransferId && t.nextPartIndex == part.PartIndex })
-	now := s.ReadMonotonic()
-	if len(taken) == 0 {
+	t, now := r.acquire(part), s.ReadMonotonic()
+	if t == nil {
 		r.recordLatePart(part.TransferId, now)
 		return fmt.Errorf("no snapshot transfer expects part %d", part.PartIndex)
 	}
-	t := taken[0]
+	defer func() { r.release(t, part.IsLast || err != nil) }()
 	r.partTimeout.recordPart(now-t.usedAt, now)
 	if part.IsLast {
-		defer t.staged.Abort() // Does nothing after Install.
 		if err := t.staged.Finish(); err != nil {
 			return err
 		}
 		r.waitForCompactions(func() bool { return s.DelaysWrites() && s.scheduler.CountRequests() > 0 })
-		return r.installSnapshot(from, boot, t)
+		return r.installSnapshot(t)
 	}
 	if delay := r.scheduleChunk(s.config.Clock.Read().Monotonic, s.counters.requests.Load(), len(s.workers)); delay > 0 {
 		_ = s.config.Runtime.Sleep(s.ctx, delay) // A stopping store aborts the transfer.
@@ -143,11 +202,8 @@ func (r *snapshotReceiver) receivePart(from keyspace.NodeID, boot lease.BootID, 
 		return err
 	}
 	if !s.spaceGuard.admitSnapshot(from, t.header, t.staged.GetStagedBytes()) {
-		t.staged.Abort()
 		return fmt.Errorf("node %d cannot stage shard %d: %w", s.config.Node, t.header.State.Shard.ShardId, diskspace.ErrNoSpace)
 	}
-	t.nextPartIndex, t.usedAt = t.nextPartIndex+1, s.config.Clock.Read().Monotonic
-	r.put(t)
 	return nil
 }
 
@@ -161,13 +217,13 @@ func (r *snapshotReceiver) waitForCompactions(isBehind func() bool) {
 	}
 }
 
-func (r *snapshotReceiver) beginTransfer(from keyspace.NodeID, id uint64, header *wire.SnapshotHeader) error {
+func (r *snapshotReceiver) beginTransfer(sender snapshotOrigin, id uint64, header *wire.SnapshotHeader) error {
 	s, descriptor := r.store, header.GetState().GetShard()
 	if member := descriptor.FindByNode(s.config.Node); member == nil || member.ReplicaId != header.ToReplicaId {
 		return fmt.Errorf("the snapshot's descriptor does not put replica %d on node %d", header.ToReplicaId, s.config.Node)
 	}
 	wasRefused, isDelayed := s.spaceGuard.getShortage(header)
-	if isDelayed || !s.spaceGuard.admitSnapshot(from, header, 0) {
+	if isDelayed || !s.spaceGuard.admitSnapshot(sender.node, header, 0) {
 		return fmt.Errorf("node %d cannot receive shard %d: %w", s.config.Node, descriptor.ShardId, diskspace.ErrNoSpace)
 	}
 	if _, err := s.claims.reserve(header.State, false); err != nil {
@@ -177,13 +233,16 @@ func (r *snapshotReceiver) beginTransfer(from keyspace.NodeID, id uint64, header
 	if err := r.checkRequiredNeighbour(header); err != nil {
 		return err
 	}
+	if r.deferToRunningTransfer(sender, header) {
+		return errSnapshotDeferred
+	}
 	remainingCount := r.abort(func(t *transfer) bool { return t.header.State.Shard.ShardId == descriptor.ShardId })
 	if remainingCount >= maxSnapshotReceives {
-		return fmt.Errorf("node %d is receiving %d snapshots", s.config.Node, remainingCount)
+		return errSnapshotDeferred
 	}
 	staged, err := s.config.Engine.NewFittingImport(makeStoredShard(header), wasRefused)
 	if err == nil {
-		r.put(&transfer{id: id, header: header, staged: staged, nextPartIndex: 1, usedAt: s.config.Clock.Read().Monotonic})
+		r.put(&transfer{id: id, sender: sender, header: header, staged: staged, nextPartIndex: 1, usedAt: s.config.Clock.Read().Monotonic})
 	}
 	return err
 }

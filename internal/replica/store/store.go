@@ -187,7 +187,7 @@ func Open(config Config) (*Store, error) {
 		BootID: uint64(s.boot), PollMemory: admission.NewQueue(config.Runtime, cmp.Or(config.AdmissionBytes, defaultAdmissionBytes)/pollShareDivisor),
 	}
 	s.reads = newReadExecutor(s)
-	s.sender, s.receiver.store = snapshotSender{store: s, pool: task.NewPool(s.tasks, maxSnapshotSends)}, s
+	s.sender.store, s.receiver.store = s, s
 	s.spaceGuard.store, s.spaceGuard.shortages = s, map[keyspace.ShardID]shortage{}
 	s.pruner = newPruner(s)
 	s.backlogs = backlogScheduler{

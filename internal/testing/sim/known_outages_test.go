@@ -91,9 +91,7 @@ func testSlowCopy(t *testing.T, transferSeconds int, timeout time.Duration) {
 	runScenario(t, Config{NodeCount: 6}, func(c *Cluster) {
 		f := newSettledFixture(c)
 		added := f.findSpare(f.lagging)
-		network := &added.instance.network.config
-		handler := network.Handler
-		network.Handler = slowSnapshotLink{PeerHandler: handler, cluster: c, bytesPerSecond: valueBytes / transferSeconds}
+		defer slowDownSnapshots(added, valueBytes/transferSeconds)()
 		for index := range 2 {
 			require.True(c, f.client.Write(f.tenant, fmt.Sprint("right-", index), Write{PaddingBytes: valueBytes / 2}).IsServed())
 		}
@@ -101,7 +99,6 @@ func testSlowCopy(t *testing.T, transferSeconds int, timeout time.Duration) {
 		require.NoError(c, f.client.ChangeReplicas(f.findDescriptor(f.leader, "right"), added.id, f.lagging.id))
 		isCopied := isTrueWithin(c, timeout, func() bool { return f.findDescriptor(added, "right") != nil })
 		require.True(c, isCopied, "a copy that takes %d s has not ended", transferSeconds)
-		network.Handler = handler
 	})
 }
 

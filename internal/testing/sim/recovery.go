@@ -78,7 +78,8 @@ func (c *Cluster) checkSettled() error {
 
 func (c *Cluster) checkReplicated(descriptor *wire.Descriptor) error {
 	expectedCount := 3
-	if descriptor.ID() == keyspace.CatalogShard && len(c.Nodes) >= 5 {
+	// A zone of a cluster with three holds at most two of the catalog's voters.
+	if descriptor.ID() == keyspace.CatalogShard && len(c.Nodes) >= 5 && !slices.Equal(c.config.ZoneSizes, []int{1, 1, len(c.Nodes) - 2}) {
 		expectedCount = 5
 	}
 	if len(descriptor.Replicas) != expectedCount || !descriptor.IsStable() {
