@@ -12,6 +12,7 @@ import (
 	"github.com/driftproof/driftproof/internal/cluster/health"
 	"github.com/driftproof/driftproof/internal/kvclient"
 	"github.com/driftproof/driftproof/internal/replica/lease"
+	"github.com/driftproof/driftproof/internal/testing/knownissue"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -221,5 +222,22 @@ func TestNodeBecomesReadyAfterASnapshotOfAShardThatStaysBusy(t *testing.T) {
 		measurePuts(c, client, tenant, 5*time.Second)
 		require.Positive(c, lagging.instance.components.Store.Stats().SnapshotsInstalled)
 		require.NoError(c, lagging.instance.core.CheckCaughtUp())
+	})
+}
+
+func TestEqualJitterOnAllNodesMovesFewLeaderships(t *testing.T) {
+	const shardCount, duration, meanInterval = 12, 90 * time.Second, 5 * time.Second
+	runScenarioWithSeeds(t, 1, Config{NodeCount: 6, ShardCount: shardCount}, func(c *Cluster) {
+		c.Sleep(10 * time.Second)
+		initialCount, end := countLeaderTransfers(c), c.now+duration
+		for _, node := range c.Nodes {
+			c.Go(func() {
+				for ; c.now < end; c.Sleep(time.Duration(c.random.ExpFloat64() * float64(meanInterval))) {
+					node.StallDisk(200 * time.Millisecond)
+				}
+			})
+		}
+		c.Sleep(duration)
+		require.Less(knownissue.ExpectFailure(t), countLeaderTransfers(c)-initialCount, uint64(shardCount), "no node is slower than another")
 	})
 }
