@@ -137,7 +137,10 @@ func (c *Catalog) SetNodeMode(ctx context.Context, origin Origin, id keyspace.No
 		if refusal = nil; stored.Retired || t.getItem(resultKey) != nil {
 			return
 		}
-		if refusal = t.admitChange(origin, changed); refusal == nil {
+		// A drain ends with the node's next start, and would take the decommission with it.
+		if stored.Mode == wire.NodeMode_NODE_MODE_DECOMMISSIONED && mode == wire.NodeMode_NODE_MODE_DRAINED {
+			refusal = wire.Errorf(wire.Code_CODE_CONDITION_FAILED, "node %d is being decommissioned, which drains it too; 'cluster undrain' cancels that", id)
+		} else if refusal = t.admitChange(origin, changed); refusal == nil {
 			stored.Mode = mode
 			t.putResult(resultKey, &wire.ResultRecord{})
 		}

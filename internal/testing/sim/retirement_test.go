@@ -50,3 +50,18 @@ func TestRestartedNodeServesDuringTheDecommissionOfADeadNode(t *testing.T) {
 		dead.WipeDisk()
 	})
 }
+
+func TestDrainDoesNotCancelADecommission(t *testing.T) {
+	runScenarioWithSeeds(t, 1, Config{}, func(c *Cluster) {
+		session, id := c.NewClient().session, c.Nodes[2].id
+		_, err := session.SetNodeMode(t.Context(), id, wire.NodeMode_NODE_MODE_DECOMMISSIONED.Enum())
+		require.NoError(c, err)
+		_, err = session.SetNodeMode(t.Context(), id, wire.NodeMode_NODE_MODE_DRAINED.Enum())
+		require.ErrorContains(c, err, "is being decommissioned")
+		progress, err := session.SetNodeMode(t.Context(), id, nil)
+		require.NoError(c, err)
+		require.Equal(c, wire.NodeMode_NODE_MODE_DECOMMISSIONED, progress.Mode)
+		_, err = session.SetNodeMode(t.Context(), id, wire.NodeMode_NODE_MODE_ACTIVE.Enum())
+		require.NoError(c, err)
+	})
+}
