@@ -131,7 +131,9 @@ func (r *snapshotReceiver) deferToRunningTransfer(sender snapshotOrigin, header 
 	defer r.mutex.Unlock()
 	for _, t := range r.transfers {
 		isSameReplica := t.header.State.Shard.ShardId == header.State.Shard.ShardId && t.header.ToReplicaId == header.ToReplicaId
-		if peer := r.store.peers.GetView().GetPeer(t.sender.node); isSameReplica && t.sender.node != sender.node && peer.IsAlive() && peer.Boot == t.sender.boot {
+		peer := r.store.peers.GetView().GetPeer(t.sender.node)
+		isAdvancing := peer.IsAlive() && peer.Boot == t.sender.boot && (t.isBusy || r.store.ReadMonotonic()-t.usedAt < transferIdleTimeout)
+		if isSameReplica && isAdvancing && t.sender.node != sender.node {
 			if sender.term > max(t.deferred.term, t.sender.term) && sender.term >= max(t.header.State.AppliedTerm, t.header.State.MinTerm) {
 				t.deferred = sender
 			}
