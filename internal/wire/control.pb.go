@@ -2388,9 +2388,11 @@ type ShardReport struct {
 	// A controller has acknowledged a report of this term before.
 	TermAcknowledged bool `protobuf:"varint,3,opt,name=term_acknowledged,json=termAcknowledged,proto3" json:"term_acknowledged,omitempty"`
 	// The committed entries that the learner lacks. Unset until it has its snapshot, and before cluster version 4.
-	LearnerLag    *uint64 `protobuf:"varint,4,opt,name=learner_lag,json=learnerLag,proto3,oneof" json:"learner_lag,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LearnerLag *uint64 `protobuf:"varint,4,opt,name=learner_lag,json=learnerLag,proto3,oneof" json:"learner_lag,omitempty"`
+	// Unset while the learner advances or waits for its turn, and before cluster version 5.
+	LearnerProblem *LearnerProblem `protobuf:"bytes,5,opt,name=learner_problem,json=learnerProblem,proto3" json:"learner_problem,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ShardReport) Reset() {
@@ -2451,6 +2453,67 @@ func (x *ShardReport) GetLearnerLag() uint64 {
 	return 0
 }
 
+func (x *ShardReport) GetLearnerProblem() *LearnerProblem {
+	if x != nil {
+		return x.LearnerProblem
+	}
+	return nil
+}
+
+// LearnerProblem says why a leader cannot bring its newest learner forward.
+type LearnerProblem struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Cause string                 `protobuf:"bytes,1,opt,name=cause,proto3" json:"cause,omitempty"`
+	// The leader receives no heartbeats from the learner's node. Another leader might.
+	IsUnreachable bool `protobuf:"varint,2,opt,name=is_unreachable,json=isUnreachable,proto3" json:"is_unreachable,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LearnerProblem) Reset() {
+	*x = LearnerProblem{}
+	mi := &file_internal_wire_control_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LearnerProblem) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LearnerProblem) ProtoMessage() {}
+
+func (x *LearnerProblem) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_control_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LearnerProblem.ProtoReflect.Descriptor instead.
+func (*LearnerProblem) Descriptor() ([]byte, []int) {
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *LearnerProblem) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
+}
+
+func (x *LearnerProblem) GetIsUnreachable() bool {
+	if x != nil {
+		return x.IsUnreachable
+	}
+	return false
+}
+
 type NodeReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Node          *Node                  `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -2507,7 +2570,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_internal_wire_control_proto_msgTypes[24]
+	mi := &file_internal_wire_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2519,7 +2582,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[24]
+	mi := &file_internal_wire_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2532,7 +2595,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{24}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *NodeReport) GetNode() *Node {
@@ -2751,7 +2814,7 @@ type SafePoint struct {
 
 func (x *SafePoint) Reset() {
 	*x = SafePoint{}
-	mi := &file_internal_wire_control_proto_msgTypes[25]
+	mi := &file_internal_wire_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2763,7 +2826,7 @@ func (x *SafePoint) String() string {
 func (*SafePoint) ProtoMessage() {}
 
 func (x *SafePoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[25]
+	mi := &file_internal_wire_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2776,7 +2839,7 @@ func (x *SafePoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SafePoint.ProtoReflect.Descriptor instead.
 func (*SafePoint) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{25}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SafePoint) GetVersion() uint64 {
@@ -2856,7 +2919,7 @@ type ReportResponse struct {
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_internal_wire_control_proto_msgTypes[26]
+	mi := &file_internal_wire_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2868,7 +2931,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[26]
+	mi := &file_internal_wire_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2881,7 +2944,7 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{26}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ReportResponse) GetSafePoint() *SafePoint {
@@ -3027,7 +3090,7 @@ type ReportBatch struct {
 
 func (x *ReportBatch) Reset() {
 	*x = ReportBatch{}
-	mi := &file_internal_wire_control_proto_msgTypes[27]
+	mi := &file_internal_wire_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3039,7 +3102,7 @@ func (x *ReportBatch) String() string {
 func (*ReportBatch) ProtoMessage() {}
 
 func (x *ReportBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[27]
+	mi := &file_internal_wire_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3052,7 +3115,7 @@ func (x *ReportBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportBatch.ProtoReflect.Descriptor instead.
 func (*ReportBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{27}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ReportBatch) GetReports() []*NodeReport {
@@ -3074,7 +3137,7 @@ type ReportBatchResponse struct {
 
 func (x *ReportBatchResponse) Reset() {
 	*x = ReportBatchResponse{}
-	mi := &file_internal_wire_control_proto_msgTypes[28]
+	mi := &file_internal_wire_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3086,7 +3149,7 @@ func (x *ReportBatchResponse) String() string {
 func (*ReportBatchResponse) ProtoMessage() {}
 
 func (x *ReportBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[28]
+	mi := &file_internal_wire_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3099,7 +3162,7 @@ func (x *ReportBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportBatchResponse.ProtoReflect.Descriptor instead.
 func (*ReportBatchResponse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{28}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReportBatchResponse) GetResults() []*ReportBatchResponse_Result {
@@ -3130,7 +3193,7 @@ type BootstrapPlan struct {
 
 func (x *BootstrapPlan) Reset() {
 	*x = BootstrapPlan{}
-	mi := &file_internal_wire_control_proto_msgTypes[29]
+	mi := &file_internal_wire_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3142,7 +3205,7 @@ func (x *BootstrapPlan) String() string {
 func (*BootstrapPlan) ProtoMessage() {}
 
 func (x *BootstrapPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[29]
+	mi := &file_internal_wire_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3155,7 +3218,7 @@ func (x *BootstrapPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapPlan.ProtoReflect.Descriptor instead.
 func (*BootstrapPlan) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{29}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *BootstrapPlan) GetClusterId() string {
@@ -3224,7 +3287,7 @@ type CatalogRoot struct {
 
 func (x *CatalogRoot) Reset() {
 	*x = CatalogRoot{}
-	mi := &file_internal_wire_control_proto_msgTypes[30]
+	mi := &file_internal_wire_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3236,7 +3299,7 @@ func (x *CatalogRoot) String() string {
 func (*CatalogRoot) ProtoMessage() {}
 
 func (x *CatalogRoot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[30]
+	mi := &file_internal_wire_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3249,7 +3312,7 @@ func (x *CatalogRoot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogRoot.ProtoReflect.Descriptor instead.
 func (*CatalogRoot) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{30}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CatalogRoot) GetFormatVersion() uint32 {
@@ -3396,7 +3459,7 @@ type DeletionRecord struct {
 
 func (x *DeletionRecord) Reset() {
 	*x = DeletionRecord{}
-	mi := &file_internal_wire_control_proto_msgTypes[31]
+	mi := &file_internal_wire_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3408,7 +3471,7 @@ func (x *DeletionRecord) String() string {
 func (*DeletionRecord) ProtoMessage() {}
 
 func (x *DeletionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[31]
+	mi := &file_internal_wire_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3421,7 +3484,7 @@ func (x *DeletionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletionRecord.ProtoReflect.Descriptor instead.
 func (*DeletionRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{31}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *DeletionRecord) GetTenantId() uint64 {
@@ -3480,7 +3543,7 @@ type ResultRecord struct {
 
 func (x *ResultRecord) Reset() {
 	*x = ResultRecord{}
-	mi := &file_internal_wire_control_proto_msgTypes[32]
+	mi := &file_internal_wire_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3492,7 +3555,7 @@ func (x *ResultRecord) String() string {
 func (*ResultRecord) ProtoMessage() {}
 
 func (x *ResultRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[32]
+	mi := &file_internal_wire_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3505,7 +3568,7 @@ func (x *ResultRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultRecord.ProtoReflect.Descriptor instead.
 func (*ResultRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{32}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ResultRecord) GetTenant() *Tenant {
@@ -3545,7 +3608,7 @@ type SnapshotRecord struct {
 
 func (x *SnapshotRecord) Reset() {
 	*x = SnapshotRecord{}
-	mi := &file_internal_wire_control_proto_msgTypes[33]
+	mi := &file_internal_wire_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3557,7 +3620,7 @@ func (x *SnapshotRecord) String() string {
 func (*SnapshotRecord) ProtoMessage() {}
 
 func (x *SnapshotRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[33]
+	mi := &file_internal_wire_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3570,7 +3633,7 @@ func (x *SnapshotRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRecord.ProtoReflect.Descriptor instead.
 func (*SnapshotRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{33}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SnapshotRecord) GetSnapshot() *Snapshot {
@@ -3618,7 +3681,7 @@ type RetentionSamples struct {
 
 func (x *RetentionSamples) Reset() {
 	*x = RetentionSamples{}
-	mi := &file_internal_wire_control_proto_msgTypes[34]
+	mi := &file_internal_wire_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3630,7 +3693,7 @@ func (x *RetentionSamples) String() string {
 func (*RetentionSamples) ProtoMessage() {}
 
 func (x *RetentionSamples) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[34]
+	mi := &file_internal_wire_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3643,7 +3706,7 @@ func (x *RetentionSamples) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionSamples.ProtoReflect.Descriptor instead.
 func (*RetentionSamples) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{34}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RetentionSamples) GetSamples() []*RetentionSamples_Sample {
@@ -3673,7 +3736,7 @@ type NodeRecord struct {
 
 func (x *NodeRecord) Reset() {
 	*x = NodeRecord{}
-	mi := &file_internal_wire_control_proto_msgTypes[35]
+	mi := &file_internal_wire_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3685,7 +3748,7 @@ func (x *NodeRecord) String() string {
 func (*NodeRecord) ProtoMessage() {}
 
 func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[35]
+	mi := &file_internal_wire_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3698,7 +3761,7 @@ func (x *NodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
 func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{35}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *NodeRecord) GetNode() *Node {
@@ -3763,7 +3826,7 @@ type NodeSilences struct {
 
 func (x *NodeSilences) Reset() {
 	*x = NodeSilences{}
-	mi := &file_internal_wire_control_proto_msgTypes[36]
+	mi := &file_internal_wire_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3775,7 +3838,7 @@ func (x *NodeSilences) String() string {
 func (*NodeSilences) ProtoMessage() {}
 
 func (x *NodeSilences) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[36]
+	mi := &file_internal_wire_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3788,7 +3851,7 @@ func (x *NodeSilences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSilences.ProtoReflect.Descriptor instead.
 func (*NodeSilences) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{36}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *NodeSilences) GetSilences() []*NodeSilences_Silence {
@@ -3817,7 +3880,7 @@ type ReportBatchResponse_Result struct {
 
 func (x *ReportBatchResponse_Result) Reset() {
 	*x = ReportBatchResponse_Result{}
-	mi := &file_internal_wire_control_proto_msgTypes[37]
+	mi := &file_internal_wire_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3829,7 +3892,7 @@ func (x *ReportBatchResponse_Result) String() string {
 func (*ReportBatchResponse_Result) ProtoMessage() {}
 
 func (x *ReportBatchResponse_Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[37]
+	mi := &file_internal_wire_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3842,7 +3905,7 @@ func (x *ReportBatchResponse_Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportBatchResponse_Result.ProtoReflect.Descriptor instead.
 func (*ReportBatchResponse_Result) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{28, 0}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{29, 0}
 }
 
 func (x *ReportBatchResponse_Result) GetCode() Code {
@@ -3877,7 +3940,7 @@ type RetentionSamples_Sample struct {
 
 func (x *RetentionSamples_Sample) Reset() {
 	*x = RetentionSamples_Sample{}
-	mi := &file_internal_wire_control_proto_msgTypes[38]
+	mi := &file_internal_wire_control_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3889,7 +3952,7 @@ func (x *RetentionSamples_Sample) String() string {
 func (*RetentionSamples_Sample) ProtoMessage() {}
 
 func (x *RetentionSamples_Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[38]
+	mi := &file_internal_wire_control_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3902,7 +3965,7 @@ func (x *RetentionSamples_Sample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionSamples_Sample.ProtoReflect.Descriptor instead.
 func (*RetentionSamples_Sample) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{34, 0}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{35, 0}
 }
 
 func (x *RetentionSamples_Sample) GetTimestamp() uint64 {
@@ -3929,7 +3992,7 @@ type NodeSilences_Silence struct {
 
 func (x *NodeSilences_Silence) Reset() {
 	*x = NodeSilences_Silence{}
-	mi := &file_internal_wire_control_proto_msgTypes[39]
+	mi := &file_internal_wire_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3941,7 +4004,7 @@ func (x *NodeSilences_Silence) String() string {
 func (*NodeSilences_Silence) ProtoMessage() {}
 
 func (x *NodeSilences_Silence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[39]
+	mi := &file_internal_wire_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3954,7 +4017,7 @@ func (x *NodeSilences_Silence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSilences_Silence.ProtoReflect.Descriptor instead.
 func (*NodeSilences_Silence) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{36, 0}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{37, 0}
 }
 
 func (x *NodeSilences_Silence) GetNodeId() uint64 {
@@ -4171,14 +4234,18 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12!\n" +
 	"\fsample_count\x18\x02 \x01(\rR\vsampleCount\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\"\xdc\x01\n" +
+	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\"\xad\x02\n" +
 	"\vShardReport\x123\n" +
 	"\x05route\x18\x01 \x01(\v2\x1d.driftproof.internal.v1.RouteR\x05route\x125\n" +
 	"\x04load\x18\x02 \x01(\v2!.driftproof.internal.v1.ShardLoadR\x04load\x12+\n" +
 	"\x11term_acknowledged\x18\x03 \x01(\bR\x10termAcknowledged\x12$\n" +
 	"\vlearner_lag\x18\x04 \x01(\x04H\x00R\n" +
-	"learnerLag\x88\x01\x01B\x0e\n" +
-	"\f_learner_lag\"\x8a\v\n" +
+	"learnerLag\x88\x01\x01\x12O\n" +
+	"\x0flearner_problem\x18\x05 \x01(\v2&.driftproof.internal.v1.LearnerProblemR\x0elearnerProblemB\x0e\n" +
+	"\f_learner_lag\"M\n" +
+	"\x0eLearnerProblem\x12\x14\n" +
+	"\x05cause\x18\x01 \x01(\tR\x05cause\x12%\n" +
+	"\x0eis_unreachable\x18\x02 \x01(\bR\risUnreachable\"\x8a\v\n" +
 	"\n" +
 	"NodeReport\x120\n" +
 	"\x04node\x18\x01 \x01(\v2\x1c.driftproof.internal.v1.NodeR\x04node\x12&\n" +
@@ -4345,7 +4412,7 @@ func file_internal_wire_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_control_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_internal_wire_control_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_internal_wire_control_proto_goTypes = []any{
 	(NodeMode)(0),                      // 0: driftproof.internal.v1.NodeMode
 	(*ControlRequest)(nil),             // 1: driftproof.internal.v1.ControlRequest
@@ -4372,61 +4439,62 @@ var file_internal_wire_control_proto_goTypes = []any{
 	(*ShardLoad)(nil),                  // 22: driftproof.internal.v1.ShardLoad
 	(*LoadPart)(nil),                   // 23: driftproof.internal.v1.LoadPart
 	(*ShardReport)(nil),                // 24: driftproof.internal.v1.ShardReport
-	(*NodeReport)(nil),                 // 25: driftproof.internal.v1.NodeReport
-	(*SafePoint)(nil),                  // 26: driftproof.internal.v1.SafePoint
-	(*ReportResponse)(nil),             // 27: driftproof.internal.v1.ReportResponse
-	(*ReportBatch)(nil),                // 28: driftproof.internal.v1.ReportBatch
-	(*ReportBatchResponse)(nil),        // 29: driftproof.internal.v1.ReportBatchResponse
-	(*BootstrapPlan)(nil),              // 30: driftproof.internal.v1.BootstrapPlan
-	(*CatalogRoot)(nil),                // 31: driftproof.internal.v1.CatalogRoot
-	(*DeletionRecord)(nil),             // 32: driftproof.internal.v1.DeletionRecord
-	(*ResultRecord)(nil),               // 33: driftproof.internal.v1.ResultRecord
-	(*SnapshotRecord)(nil),             // 34: driftproof.internal.v1.SnapshotRecord
-	(*RetentionSamples)(nil),           // 35: driftproof.internal.v1.RetentionSamples
-	(*NodeRecord)(nil),                 // 36: driftproof.internal.v1.NodeRecord
-	(*NodeSilences)(nil),               // 37: driftproof.internal.v1.NodeSilences
-	(*ReportBatchResponse_Result)(nil), // 38: driftproof.internal.v1.ReportBatchResponse.Result
-	(*RetentionSamples_Sample)(nil),    // 39: driftproof.internal.v1.RetentionSamples.Sample
-	(*NodeSilences_Silence)(nil),       // 40: driftproof.internal.v1.NodeSilences.Silence
-	(*UpgradeRequest)(nil),             // 41: driftproof.internal.v1.UpgradeRequest
-	(*CheckpointRequest)(nil),          // 42: driftproof.internal.v1.CheckpointRequest
-	(*PrepareRebuildRequest)(nil),      // 43: driftproof.internal.v1.PrepareRebuildRequest
-	(*GetCatalogInfoRequest)(nil),      // 44: driftproof.internal.v1.GetCatalogInfoRequest
-	(*RestoreRequest)(nil),             // 45: driftproof.internal.v1.RestoreRequest
-	(*TenantReservationRequest)(nil),   // 46: driftproof.internal.v1.TenantReservationRequest
-	(*RestoreOptions)(nil),             // 47: driftproof.internal.v1.RestoreOptions
-	(*ListRestoresRequest)(nil),        // 48: driftproof.internal.v1.ListRestoresRequest
-	(*CancelRestoreRequest)(nil),       // 49: driftproof.internal.v1.CancelRestoreRequest
-	(*GetSettingsRequest)(nil),         // 50: driftproof.internal.v1.GetSettingsRequest
-	(*ChangeSettingsRequest)(nil),      // 51: driftproof.internal.v1.ChangeSettingsRequest
-	(*GetTenantRateRequest)(nil),       // 52: driftproof.internal.v1.GetTenantRateRequest
-	(*ChangeBackupRequest)(nil),        // 53: driftproof.internal.v1.ChangeBackupRequest
-	(*GetBackupRequest)(nil),           // 54: driftproof.internal.v1.GetBackupRequest
-	(*Directory)(nil),                  // 55: driftproof.internal.v1.Directory
-	(*ClusterVersion)(nil),             // 56: driftproof.internal.v1.ClusterVersion
-	(*Checkpoint)(nil),                 // 57: driftproof.internal.v1.Checkpoint
-	(*RebuiltShard)(nil),               // 58: driftproof.internal.v1.RebuiltShard
-	(*CatalogInfo)(nil),                // 59: driftproof.internal.v1.CatalogInfo
-	(*RestoreJob)(nil),                 // 60: driftproof.internal.v1.RestoreJob
-	(*TenantRate)(nil),                 // 61: driftproof.internal.v1.TenantRate
-	(*BackupStatus)(nil),               // 62: driftproof.internal.v1.BackupStatus
-	(*Settings)(nil),                   // 63: driftproof.internal.v1.Settings
-	(*Node)(nil),                       // 64: driftproof.internal.v1.Node
-	(*NodeHealth)(nil),                 // 65: driftproof.internal.v1.NodeHealth
-	(*ClusterHealth)(nil),              // 66: driftproof.internal.v1.ClusterHealth
-	(*RecoveryWait)(nil),               // 67: driftproof.internal.v1.RecoveryWait
-	(*Route)(nil),                      // 68: driftproof.internal.v1.Route
-	(*Descriptor)(nil),                 // 69: driftproof.internal.v1.Descriptor
-	(*WaitingReplica)(nil),             // 70: driftproof.internal.v1.WaitingReplica
-	(*Declaration)(nil),                // 71: driftproof.internal.v1.Declaration
-	(*ReplicaCursor)(nil),              // 72: driftproof.internal.v1.ReplicaCursor
-	(*NodeMetrics)(nil),                // 73: driftproof.internal.v1.NodeMetrics
-	(*Hold)(nil),                       // 74: driftproof.internal.v1.Hold
-	(*AbsentNodes)(nil),                // 75: driftproof.internal.v1.AbsentNodes
-	(*FullTenants)(nil),                // 76: driftproof.internal.v1.FullTenants
-	(*RestoreState)(nil),               // 77: driftproof.internal.v1.RestoreState
-	(*BackupRecord)(nil),               // 78: driftproof.internal.v1.BackupRecord
-	(Code)(0),                          // 79: driftproof.internal.v1.Code
+	(*LearnerProblem)(nil),             // 25: driftproof.internal.v1.LearnerProblem
+	(*NodeReport)(nil),                 // 26: driftproof.internal.v1.NodeReport
+	(*SafePoint)(nil),                  // 27: driftproof.internal.v1.SafePoint
+	(*ReportResponse)(nil),             // 28: driftproof.internal.v1.ReportResponse
+	(*ReportBatch)(nil),                // 29: driftproof.internal.v1.ReportBatch
+	(*ReportBatchResponse)(nil),        // 30: driftproof.internal.v1.ReportBatchResponse
+	(*BootstrapPlan)(nil),              // 31: driftproof.internal.v1.BootstrapPlan
+	(*CatalogRoot)(nil),                // 32: driftproof.internal.v1.CatalogRoot
+	(*DeletionRecord)(nil),             // 33: driftproof.internal.v1.DeletionRecord
+	(*ResultRecord)(nil),               // 34: driftproof.internal.v1.ResultRecord
+	(*SnapshotRecord)(nil),             // 35: driftproof.internal.v1.SnapshotRecord
+	(*RetentionSamples)(nil),           // 36: driftproof.internal.v1.RetentionSamples
+	(*NodeRecord)(nil),                 // 37: driftproof.internal.v1.NodeRecord
+	(*NodeSilences)(nil),               // 38: driftproof.internal.v1.NodeSilences
+	(*ReportBatchResponse_Result)(nil), // 39: driftproof.internal.v1.ReportBatchResponse.Result
+	(*RetentionSamples_Sample)(nil),    // 40: driftproof.internal.v1.RetentionSamples.Sample
+	(*NodeSilences_Silence)(nil),       // 41: driftproof.internal.v1.NodeSilences.Silence
+	(*UpgradeRequest)(nil),             // 42: driftproof.internal.v1.UpgradeRequest
+	(*CheckpointRequest)(nil),          // 43: driftproof.internal.v1.CheckpointRequest
+	(*PrepareRebuildRequest)(nil),      // 44: driftproof.internal.v1.PrepareRebuildRequest
+	(*GetCatalogInfoRequest)(nil),      // 45: driftproof.internal.v1.GetCatalogInfoRequest
+	(*RestoreRequest)(nil),             // 46: driftproof.internal.v1.RestoreRequest
+	(*TenantReservationRequest)(nil),   // 47: driftproof.internal.v1.TenantReservationRequest
+	(*RestoreOptions)(nil),             // 48: driftproof.internal.v1.RestoreOptions
+	(*ListRestoresRequest)(nil),        // 49: driftproof.internal.v1.ListRestoresRequest
+	(*CancelRestoreRequest)(nil),       // 50: driftproof.internal.v1.CancelRestoreRequest
+	(*GetSettingsRequest)(nil),         // 51: driftproof.internal.v1.GetSettingsRequest
+	(*ChangeSettingsRequest)(nil),      // 52: driftproof.internal.v1.ChangeSettingsRequest
+	(*GetTenantRateRequest)(nil),       // 53: driftproof.internal.v1.GetTenantRateRequest
+	(*ChangeBackupRequest)(nil),        // 54: driftproof.internal.v1.ChangeBackupRequest
+	(*GetBackupRequest)(nil),           // 55: driftproof.internal.v1.GetBackupRequest
+	(*Directory)(nil),                  // 56: driftproof.internal.v1.Directory
+	(*ClusterVersion)(nil),             // 57: driftproof.internal.v1.ClusterVersion
+	(*Checkpoint)(nil),                 // 58: driftproof.internal.v1.Checkpoint
+	(*RebuiltShard)(nil),               // 59: driftproof.internal.v1.RebuiltShard
+	(*CatalogInfo)(nil),                // 60: driftproof.internal.v1.CatalogInfo
+	(*RestoreJob)(nil),                 // 61: driftproof.internal.v1.RestoreJob
+	(*TenantRate)(nil),                 // 62: driftproof.internal.v1.TenantRate
+	(*BackupStatus)(nil),               // 63: driftproof.internal.v1.BackupStatus
+	(*Settings)(nil),                   // 64: driftproof.internal.v1.Settings
+	(*Node)(nil),                       // 65: driftproof.internal.v1.Node
+	(*NodeHealth)(nil),                 // 66: driftproof.internal.v1.NodeHealth
+	(*ClusterHealth)(nil),              // 67: driftproof.internal.v1.ClusterHealth
+	(*RecoveryWait)(nil),               // 68: driftproof.internal.v1.RecoveryWait
+	(*Route)(nil),                      // 69: driftproof.internal.v1.Route
+	(*Descriptor)(nil),                 // 70: driftproof.internal.v1.Descriptor
+	(*WaitingReplica)(nil),             // 71: driftproof.internal.v1.WaitingReplica
+	(*Declaration)(nil),                // 72: driftproof.internal.v1.Declaration
+	(*ReplicaCursor)(nil),              // 73: driftproof.internal.v1.ReplicaCursor
+	(*NodeMetrics)(nil),                // 74: driftproof.internal.v1.NodeMetrics
+	(*Hold)(nil),                       // 75: driftproof.internal.v1.Hold
+	(*AbsentNodes)(nil),                // 76: driftproof.internal.v1.AbsentNodes
+	(*FullTenants)(nil),                // 77: driftproof.internal.v1.FullTenants
+	(*RestoreState)(nil),               // 78: driftproof.internal.v1.RestoreState
+	(*BackupRecord)(nil),               // 79: driftproof.internal.v1.BackupRecord
+	(Code)(0),                          // 80: driftproof.internal.v1.Code
 }
 var file_internal_wire_control_proto_depIdxs = []int32{
 	4,   // 0: driftproof.internal.v1.ControlRequest.create_tenant:type_name -> driftproof.internal.v1.CreateTenantRequest
@@ -4440,104 +4508,105 @@ var file_internal_wire_control_proto_depIdxs = []int32{
 	13,  // 8: driftproof.internal.v1.ControlRequest.get_status:type_name -> driftproof.internal.v1.GetStatusRequest
 	14,  // 9: driftproof.internal.v1.ControlRequest.list_shards:type_name -> driftproof.internal.v1.ListShardsRequest
 	20,  // 10: driftproof.internal.v1.ControlRequest.join:type_name -> driftproof.internal.v1.JoinRequest
-	25,  // 11: driftproof.internal.v1.ControlRequest.report:type_name -> driftproof.internal.v1.NodeReport
+	26,  // 11: driftproof.internal.v1.ControlRequest.report:type_name -> driftproof.internal.v1.NodeReport
 	15,  // 12: driftproof.internal.v1.ControlRequest.set_node_mode:type_name -> driftproof.internal.v1.SetNodeModeRequest
 	17,  // 13: driftproof.internal.v1.ControlRequest.split_shard:type_name -> driftproof.internal.v1.SplitShardRequest
-	28,  // 14: driftproof.internal.v1.ControlRequest.report_batch:type_name -> driftproof.internal.v1.ReportBatch
-	41,  // 15: driftproof.internal.v1.ControlRequest.upgrade:type_name -> driftproof.internal.v1.UpgradeRequest
-	42,  // 16: driftproof.internal.v1.ControlRequest.checkpoint:type_name -> driftproof.internal.v1.CheckpointRequest
-	43,  // 17: driftproof.internal.v1.ControlRequest.prepare_rebuild:type_name -> driftproof.internal.v1.PrepareRebuildRequest
-	44,  // 18: driftproof.internal.v1.ControlRequest.get_catalog_info:type_name -> driftproof.internal.v1.GetCatalogInfoRequest
-	45,  // 19: driftproof.internal.v1.ControlRequest.restore:type_name -> driftproof.internal.v1.RestoreRequest
-	46,  // 20: driftproof.internal.v1.ControlRequest.tenant_reservation:type_name -> driftproof.internal.v1.TenantReservationRequest
-	47,  // 21: driftproof.internal.v1.ControlRequest.start_restore:type_name -> driftproof.internal.v1.RestoreOptions
-	48,  // 22: driftproof.internal.v1.ControlRequest.list_restores:type_name -> driftproof.internal.v1.ListRestoresRequest
-	49,  // 23: driftproof.internal.v1.ControlRequest.cancel_restore:type_name -> driftproof.internal.v1.CancelRestoreRequest
-	50,  // 24: driftproof.internal.v1.ControlRequest.get_settings:type_name -> driftproof.internal.v1.GetSettingsRequest
-	51,  // 25: driftproof.internal.v1.ControlRequest.change_settings:type_name -> driftproof.internal.v1.ChangeSettingsRequest
-	52,  // 26: driftproof.internal.v1.ControlRequest.get_tenant_rate:type_name -> driftproof.internal.v1.GetTenantRateRequest
-	53,  // 27: driftproof.internal.v1.ControlRequest.change_backup:type_name -> driftproof.internal.v1.ChangeBackupRequest
-	54,  // 28: driftproof.internal.v1.ControlRequest.get_backup:type_name -> driftproof.internal.v1.GetBackupRequest
+	29,  // 14: driftproof.internal.v1.ControlRequest.report_batch:type_name -> driftproof.internal.v1.ReportBatch
+	42,  // 15: driftproof.internal.v1.ControlRequest.upgrade:type_name -> driftproof.internal.v1.UpgradeRequest
+	43,  // 16: driftproof.internal.v1.ControlRequest.checkpoint:type_name -> driftproof.internal.v1.CheckpointRequest
+	44,  // 17: driftproof.internal.v1.ControlRequest.prepare_rebuild:type_name -> driftproof.internal.v1.PrepareRebuildRequest
+	45,  // 18: driftproof.internal.v1.ControlRequest.get_catalog_info:type_name -> driftproof.internal.v1.GetCatalogInfoRequest
+	46,  // 19: driftproof.internal.v1.ControlRequest.restore:type_name -> driftproof.internal.v1.RestoreRequest
+	47,  // 20: driftproof.internal.v1.ControlRequest.tenant_reservation:type_name -> driftproof.internal.v1.TenantReservationRequest
+	48,  // 21: driftproof.internal.v1.ControlRequest.start_restore:type_name -> driftproof.internal.v1.RestoreOptions
+	49,  // 22: driftproof.internal.v1.ControlRequest.list_restores:type_name -> driftproof.internal.v1.ListRestoresRequest
+	50,  // 23: driftproof.internal.v1.ControlRequest.cancel_restore:type_name -> driftproof.internal.v1.CancelRestoreRequest
+	51,  // 24: driftproof.internal.v1.ControlRequest.get_settings:type_name -> driftproof.internal.v1.GetSettingsRequest
+	52,  // 25: driftproof.internal.v1.ControlRequest.change_settings:type_name -> driftproof.internal.v1.ChangeSettingsRequest
+	53,  // 26: driftproof.internal.v1.ControlRequest.get_tenant_rate:type_name -> driftproof.internal.v1.GetTenantRateRequest
+	54,  // 27: driftproof.internal.v1.ControlRequest.change_backup:type_name -> driftproof.internal.v1.ChangeBackupRequest
+	55,  // 28: driftproof.internal.v1.ControlRequest.get_backup:type_name -> driftproof.internal.v1.GetBackupRequest
 	3,   // 29: driftproof.internal.v1.ControlResponse.tenant:type_name -> driftproof.internal.v1.Tenant
 	3,   // 30: driftproof.internal.v1.ControlResponse.tenants:type_name -> driftproof.internal.v1.Tenant
 	8,   // 31: driftproof.internal.v1.ControlResponse.snapshot:type_name -> driftproof.internal.v1.Snapshot
 	8,   // 32: driftproof.internal.v1.ControlResponse.snapshots:type_name -> driftproof.internal.v1.Snapshot
 	19,  // 33: driftproof.internal.v1.ControlResponse.status:type_name -> driftproof.internal.v1.ClusterStatus
-	55,  // 34: driftproof.internal.v1.ControlResponse.directory:type_name -> driftproof.internal.v1.Directory
-	56,  // 35: driftproof.internal.v1.ControlResponse.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
-	27,  // 36: driftproof.internal.v1.ControlResponse.report:type_name -> driftproof.internal.v1.ReportResponse
-	57,  // 37: driftproof.internal.v1.ControlResponse.checkpoint:type_name -> driftproof.internal.v1.Checkpoint
-	58,  // 38: driftproof.internal.v1.ControlResponse.rebuilt_shards:type_name -> driftproof.internal.v1.RebuiltShard
-	59,  // 39: driftproof.internal.v1.ControlResponse.catalog_info:type_name -> driftproof.internal.v1.CatalogInfo
-	60,  // 40: driftproof.internal.v1.ControlResponse.restore_jobs:type_name -> driftproof.internal.v1.RestoreJob
+	56,  // 34: driftproof.internal.v1.ControlResponse.directory:type_name -> driftproof.internal.v1.Directory
+	57,  // 35: driftproof.internal.v1.ControlResponse.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
+	28,  // 36: driftproof.internal.v1.ControlResponse.report:type_name -> driftproof.internal.v1.ReportResponse
+	58,  // 37: driftproof.internal.v1.ControlResponse.checkpoint:type_name -> driftproof.internal.v1.Checkpoint
+	59,  // 38: driftproof.internal.v1.ControlResponse.rebuilt_shards:type_name -> driftproof.internal.v1.RebuiltShard
+	60,  // 39: driftproof.internal.v1.ControlResponse.catalog_info:type_name -> driftproof.internal.v1.CatalogInfo
+	61,  // 40: driftproof.internal.v1.ControlResponse.restore_jobs:type_name -> driftproof.internal.v1.RestoreJob
 	3,   // 41: driftproof.internal.v1.ControlResponse.token_tenant:type_name -> driftproof.internal.v1.Tenant
 	16,  // 42: driftproof.internal.v1.ControlResponse.node_progress:type_name -> driftproof.internal.v1.NodeProgress
 	22,  // 43: driftproof.internal.v1.ControlResponse.shard_loads:type_name -> driftproof.internal.v1.ShardLoad
-	29,  // 44: driftproof.internal.v1.ControlResponse.report_batch:type_name -> driftproof.internal.v1.ReportBatchResponse
-	61,  // 45: driftproof.internal.v1.ControlResponse.stored_sizes:type_name -> driftproof.internal.v1.TenantRate
-	62,  // 46: driftproof.internal.v1.ControlResponse.backup:type_name -> driftproof.internal.v1.BackupStatus
-	63,  // 47: driftproof.internal.v1.ControlResponse.settings:type_name -> driftproof.internal.v1.Settings
+	30,  // 44: driftproof.internal.v1.ControlResponse.report_batch:type_name -> driftproof.internal.v1.ReportBatchResponse
+	62,  // 45: driftproof.internal.v1.ControlResponse.stored_sizes:type_name -> driftproof.internal.v1.TenantRate
+	63,  // 46: driftproof.internal.v1.ControlResponse.backup:type_name -> driftproof.internal.v1.BackupStatus
+	64,  // 47: driftproof.internal.v1.ControlResponse.settings:type_name -> driftproof.internal.v1.Settings
 	0,   // 48: driftproof.internal.v1.SetNodeModeRequest.mode:type_name -> driftproof.internal.v1.NodeMode
 	0,   // 49: driftproof.internal.v1.NodeProgress.mode:type_name -> driftproof.internal.v1.NodeMode
-	64,  // 50: driftproof.internal.v1.NodeStatus.node:type_name -> driftproof.internal.v1.Node
+	65,  // 50: driftproof.internal.v1.NodeStatus.node:type_name -> driftproof.internal.v1.Node
 	0,   // 51: driftproof.internal.v1.NodeStatus.mode:type_name -> driftproof.internal.v1.NodeMode
-	56,  // 52: driftproof.internal.v1.NodeStatus.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
-	65,  // 53: driftproof.internal.v1.NodeStatus.health:type_name -> driftproof.internal.v1.NodeHealth
+	57,  // 52: driftproof.internal.v1.NodeStatus.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
+	66,  // 53: driftproof.internal.v1.NodeStatus.health:type_name -> driftproof.internal.v1.NodeHealth
 	18,  // 54: driftproof.internal.v1.ClusterStatus.nodes:type_name -> driftproof.internal.v1.NodeStatus
-	56,  // 55: driftproof.internal.v1.ClusterStatus.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
-	66,  // 56: driftproof.internal.v1.ClusterStatus.health:type_name -> driftproof.internal.v1.ClusterHealth
-	67,  // 57: driftproof.internal.v1.ClusterStatus.recovery_waits:type_name -> driftproof.internal.v1.RecoveryWait
-	62,  // 58: driftproof.internal.v1.ClusterStatus.backup:type_name -> driftproof.internal.v1.BackupStatus
-	64,  // 59: driftproof.internal.v1.JoinRequest.node:type_name -> driftproof.internal.v1.Node
+	57,  // 55: driftproof.internal.v1.ClusterStatus.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
+	67,  // 56: driftproof.internal.v1.ClusterStatus.health:type_name -> driftproof.internal.v1.ClusterHealth
+	68,  // 57: driftproof.internal.v1.ClusterStatus.recovery_waits:type_name -> driftproof.internal.v1.RecoveryWait
+	63,  // 58: driftproof.internal.v1.ClusterStatus.backup:type_name -> driftproof.internal.v1.BackupStatus
+	65,  // 59: driftproof.internal.v1.JoinRequest.node:type_name -> driftproof.internal.v1.Node
 	23,  // 60: driftproof.internal.v1.ShardLoad.parts:type_name -> driftproof.internal.v1.LoadPart
-	61,  // 61: driftproof.internal.v1.ShardLoad.stored_sizes:type_name -> driftproof.internal.v1.TenantRate
-	68,  // 62: driftproof.internal.v1.ShardReport.route:type_name -> driftproof.internal.v1.Route
+	62,  // 61: driftproof.internal.v1.ShardLoad.stored_sizes:type_name -> driftproof.internal.v1.TenantRate
+	69,  // 62: driftproof.internal.v1.ShardReport.route:type_name -> driftproof.internal.v1.Route
 	22,  // 63: driftproof.internal.v1.ShardReport.load:type_name -> driftproof.internal.v1.ShardLoad
-	64,  // 64: driftproof.internal.v1.NodeReport.node:type_name -> driftproof.internal.v1.Node
-	24,  // 65: driftproof.internal.v1.NodeReport.serving:type_name -> driftproof.internal.v1.ShardReport
-	69,  // 66: driftproof.internal.v1.NodeReport.unconfirmed:type_name -> driftproof.internal.v1.Descriptor
-	21,  // 67: driftproof.internal.v1.NodeReport.directory_version:type_name -> driftproof.internal.v1.DirectoryVersion
-	56,  // 68: driftproof.internal.v1.NodeReport.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
-	70,  // 69: driftproof.internal.v1.NodeReport.waiting_replicas:type_name -> driftproof.internal.v1.WaitingReplica
-	71,  // 70: driftproof.internal.v1.NodeReport.declarations:type_name -> driftproof.internal.v1.Declaration
-	72,  // 71: driftproof.internal.v1.NodeReport.next_cursor:type_name -> driftproof.internal.v1.ReplicaCursor
-	73,  // 72: driftproof.internal.v1.NodeReport.metrics:type_name -> driftproof.internal.v1.NodeMetrics
-	61,  // 73: driftproof.internal.v1.NodeReport.demands:type_name -> driftproof.internal.v1.TenantRate
-	74,  // 74: driftproof.internal.v1.SafePoint.holds:type_name -> driftproof.internal.v1.Hold
-	74,  // 75: driftproof.internal.v1.SafePoint.exact_holds:type_name -> driftproof.internal.v1.Hold
-	74,  // 76: driftproof.internal.v1.SafePoint.retention_holds:type_name -> driftproof.internal.v1.Hold
-	26,  // 77: driftproof.internal.v1.ReportResponse.safe_point:type_name -> driftproof.internal.v1.SafePoint
-	55,  // 78: driftproof.internal.v1.ReportResponse.directory:type_name -> driftproof.internal.v1.Directory
-	21,  // 79: driftproof.internal.v1.ReportResponse.directory_version:type_name -> driftproof.internal.v1.DirectoryVersion
-	69,  // 80: driftproof.internal.v1.ReportResponse.descriptors:type_name -> driftproof.internal.v1.Descriptor
-	56,  // 81: driftproof.internal.v1.ReportResponse.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
-	75,  // 82: driftproof.internal.v1.ReportResponse.absent_nodes:type_name -> driftproof.internal.v1.AbsentNodes
-	63,  // 83: driftproof.internal.v1.ReportResponse.settings:type_name -> driftproof.internal.v1.Settings
-	61,  // 84: driftproof.internal.v1.ReportResponse.other_demands:type_name -> driftproof.internal.v1.TenantRate
-	76,  // 85: driftproof.internal.v1.ReportResponse.full_tenants:type_name -> driftproof.internal.v1.FullTenants
-	25,  // 86: driftproof.internal.v1.ReportBatch.reports:type_name -> driftproof.internal.v1.NodeReport
-	38,  // 87: driftproof.internal.v1.ReportBatchResponse.results:type_name -> driftproof.internal.v1.ReportBatchResponse.Result
-	68,  // 88: driftproof.internal.v1.ReportBatchResponse.routes:type_name -> driftproof.internal.v1.Route
-	64,  // 89: driftproof.internal.v1.BootstrapPlan.nodes:type_name -> driftproof.internal.v1.Node
-	69,  // 90: driftproof.internal.v1.BootstrapPlan.shards:type_name -> driftproof.internal.v1.Descriptor
-	56,  // 91: driftproof.internal.v1.BootstrapPlan.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
-	56,  // 92: driftproof.internal.v1.CatalogRoot.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
-	77,  // 93: driftproof.internal.v1.CatalogRoot.restore:type_name -> driftproof.internal.v1.RestoreState
-	78,  // 94: driftproof.internal.v1.CatalogRoot.backup:type_name -> driftproof.internal.v1.BackupRecord
-	3,   // 95: driftproof.internal.v1.ResultRecord.tenant:type_name -> driftproof.internal.v1.Tenant
-	8,   // 96: driftproof.internal.v1.ResultRecord.snapshot:type_name -> driftproof.internal.v1.Snapshot
-	8,   // 97: driftproof.internal.v1.SnapshotRecord.snapshot:type_name -> driftproof.internal.v1.Snapshot
-	39,  // 98: driftproof.internal.v1.RetentionSamples.samples:type_name -> driftproof.internal.v1.RetentionSamples.Sample
-	64,  // 99: driftproof.internal.v1.NodeRecord.node:type_name -> driftproof.internal.v1.Node
-	0,   // 100: driftproof.internal.v1.NodeRecord.mode:type_name -> driftproof.internal.v1.NodeMode
-	40,  // 101: driftproof.internal.v1.NodeSilences.silences:type_name -> driftproof.internal.v1.NodeSilences.Silence
-	79,  // 102: driftproof.internal.v1.ReportBatchResponse.Result.code:type_name -> driftproof.internal.v1.Code
-	27,  // 103: driftproof.internal.v1.ReportBatchResponse.Result.response:type_name -> driftproof.internal.v1.ReportResponse
-	104, // [104:104] is the sub-list for method output_type
-	104, // [104:104] is the sub-list for method input_type
-	104, // [104:104] is the sub-list for extension type_name
-	104, // [104:104] is the sub-list for extension extendee
-	0,   // [0:104] is the sub-list for field type_name
+	25,  // 64: driftproof.internal.v1.ShardReport.learner_problem:type_name -> driftproof.internal.v1.LearnerProblem
+	65,  // 65: driftproof.internal.v1.NodeReport.node:type_name -> driftproof.internal.v1.Node
+	24,  // 66: driftproof.internal.v1.NodeReport.serving:type_name -> driftproof.internal.v1.ShardReport
+	70,  // 67: driftproof.internal.v1.NodeReport.unconfirmed:type_name -> driftproof.internal.v1.Descriptor
+	21,  // 68: driftproof.internal.v1.NodeReport.directory_version:type_name -> driftproof.internal.v1.DirectoryVersion
+	57,  // 69: driftproof.internal.v1.NodeReport.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
+	71,  // 70: driftproof.internal.v1.NodeReport.waiting_replicas:type_name -> driftproof.internal.v1.WaitingReplica
+	72,  // 71: driftproof.internal.v1.NodeReport.declarations:type_name -> driftproof.internal.v1.Declaration
+	73,  // 72: driftproof.internal.v1.NodeReport.next_cursor:type_name -> driftproof.internal.v1.ReplicaCursor
+	74,  // 73: driftproof.internal.v1.NodeReport.metrics:type_name -> driftproof.internal.v1.NodeMetrics
+	62,  // 74: driftproof.internal.v1.NodeReport.demands:type_name -> driftproof.internal.v1.TenantRate
+	75,  // 75: driftproof.internal.v1.SafePoint.holds:type_name -> driftproof.internal.v1.Hold
+	75,  // 76: driftproof.internal.v1.SafePoint.exact_holds:type_name -> driftproof.internal.v1.Hold
+	75,  // 77: driftproof.internal.v1.SafePoint.retention_holds:type_name -> driftproof.internal.v1.Hold
+	27,  // 78: driftproof.internal.v1.ReportResponse.safe_point:type_name -> driftproof.internal.v1.SafePoint
+	56,  // 79: driftproof.internal.v1.ReportResponse.directory:type_name -> driftproof.internal.v1.Directory
+	21,  // 80: driftproof.internal.v1.ReportResponse.directory_version:type_name -> driftproof.internal.v1.DirectoryVersion
+	70,  // 81: driftproof.internal.v1.ReportResponse.descriptors:type_name -> driftproof.internal.v1.Descriptor
+	57,  // 82: driftproof.internal.v1.ReportResponse.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
+	76,  // 83: driftproof.internal.v1.ReportResponse.absent_nodes:type_name -> driftproof.internal.v1.AbsentNodes
+	64,  // 84: driftproof.internal.v1.ReportResponse.settings:type_name -> driftproof.internal.v1.Settings
+	62,  // 85: driftproof.internal.v1.ReportResponse.other_demands:type_name -> driftproof.internal.v1.TenantRate
+	77,  // 86: driftproof.internal.v1.ReportResponse.full_tenants:type_name -> driftproof.internal.v1.FullTenants
+	26,  // 87: driftproof.internal.v1.ReportBatch.reports:type_name -> driftproof.internal.v1.NodeReport
+	39,  // 88: driftproof.internal.v1.ReportBatchResponse.results:type_name -> driftproof.internal.v1.ReportBatchResponse.Result
+	69,  // 89: driftproof.internal.v1.ReportBatchResponse.routes:type_name -> driftproof.internal.v1.Route
+	65,  // 90: driftproof.internal.v1.BootstrapPlan.nodes:type_name -> driftproof.internal.v1.Node
+	70,  // 91: driftproof.internal.v1.BootstrapPlan.shards:type_name -> driftproof.internal.v1.Descriptor
+	57,  // 92: driftproof.internal.v1.BootstrapPlan.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
+	57,  // 93: driftproof.internal.v1.CatalogRoot.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
+	78,  // 94: driftproof.internal.v1.CatalogRoot.restore:type_name -> driftproof.internal.v1.RestoreState
+	79,  // 95: driftproof.internal.v1.CatalogRoot.backup:type_name -> driftproof.internal.v1.BackupRecord
+	3,   // 96: driftproof.internal.v1.ResultRecord.tenant:type_name -> driftproof.internal.v1.Tenant
+	8,   // 97: driftproof.internal.v1.ResultRecord.snapshot:type_name -> driftproof.internal.v1.Snapshot
+	8,   // 98: driftproof.internal.v1.SnapshotRecord.snapshot:type_name -> driftproof.internal.v1.Snapshot
+	40,  // 99: driftproof.internal.v1.RetentionSamples.samples:type_name -> driftproof.internal.v1.RetentionSamples.Sample
+	65,  // 100: driftproof.internal.v1.NodeRecord.node:type_name -> driftproof.internal.v1.Node
+	0,   // 101: driftproof.internal.v1.NodeRecord.mode:type_name -> driftproof.internal.v1.NodeMode
+	41,  // 102: driftproof.internal.v1.NodeSilences.silences:type_name -> driftproof.internal.v1.NodeSilences.Silence
+	80,  // 103: driftproof.internal.v1.ReportBatchResponse.Result.code:type_name -> driftproof.internal.v1.Code
+	28,  // 104: driftproof.internal.v1.ReportBatchResponse.Result.response:type_name -> driftproof.internal.v1.ReportResponse
+	105, // [105:105] is the sub-list for method output_type
+	105, // [105:105] is the sub-list for method input_type
+	105, // [105:105] is the sub-list for extension type_name
+	105, // [105:105] is the sub-list for extension extendee
+	0,   // [0:105] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_control_proto_init() }
@@ -4589,14 +4658,14 @@ func file_internal_wire_control_proto_init() {
 	file_internal_wire_control_proto_msgTypes[14].OneofWrappers = []any{}
 	file_internal_wire_control_proto_msgTypes[21].OneofWrappers = []any{}
 	file_internal_wire_control_proto_msgTypes[23].OneofWrappers = []any{}
-	file_internal_wire_control_proto_msgTypes[26].OneofWrappers = []any{}
+	file_internal_wire_control_proto_msgTypes[27].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_control_proto_rawDesc), len(file_internal_wire_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   40,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
