@@ -33,6 +33,8 @@ type monitor struct {
 	descriptors  map[shardVersion]*wire.Descriptor
 	newest       map[keyspace.ShardID]*wire.Descriptor
 	rebuilds     rebuildMonitor
+	// scriptedChanges holds the nodes that a script has asked to add to or remove from a shard.
+	scriptedChanges map[shardNode]bool
 }
 
 // shardVersion is a shard and one of its terms or generations.
@@ -48,7 +50,7 @@ func newMonitor() monitor {
 	return monitor{
 		durableRecords: map[keyspace.NodeID]*wire.PeerRecord{}, leaders: map[shardVersion]keyspace.NodeID{},
 		highWaters: map[keyspace.ShardID]uint64{}, openAttempts: map[shardWrite][]*arrival{},
-		descriptors: map[shardVersion]*wire.Descriptor{}, newest: map[keyspace.ShardID]*wire.Descriptor{},
+		descriptors: map[shardVersion]*wire.Descriptor{}, newest: map[keyspace.ShardID]*wire.Descriptor{}, scriptedChanges: map[shardNode]bool{},
 	}
 }
 
@@ -182,6 +184,7 @@ func (c *Cluster) checkReplica(node *Node, replica store.ReplicaStatus) {
 	if other := m.descriptors[generation]; other == nil {
 		c.Logf("%s has %s", node, describeDescriptor(descriptor))
 		m.descriptors[generation] = descriptor
+		c.checkFaultTolerance(m.newest[descriptor.ID()], descriptor)
 		c.countChange(descriptor)
 	} else if !isSameDescriptor(other, descriptor) {
 		c.Errorf("one generation has two descriptors: %s and %s", describeDescriptor(other), describeDescriptor(descriptor))

@@ -66,6 +66,9 @@ func (c *Client) TransferLeader(descriptor *wire.Descriptor, target keyspace.Nod
 
 // ChangeReplicas starts a membership change. Either ID may be 0.
 func (c *Client) ChangeReplicas(descriptor *wire.Descriptor, added, removed keyspace.NodeID) error {
+	for _, node := range []keyspace.NodeID{added, removed} {
+		c.cluster.monitor.scriptedChanges[shardNode{descriptor.ID(), node}] = true
+	}
 	return c.changeShard(descriptor, descriptor.StartKey,
 		&wire.Request{Operation: wire.Operation_OPERATION_CHANGE_REPLICAS, AddNodeId: uint64(added), RemoveNodeId: uint64(removed)})
 }
