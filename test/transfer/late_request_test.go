@@ -70,6 +70,23 @@ func TestRepeatedTenantDeletionReturnsTheFirstResult(t *testing.T) {
 	require.Equal(t, deletion.RequireSuccess(t, f.Nodes[0]).Body, deletion.RequireSuccess(t, f.Nodes[0]).Body)
 }
 
+func TestRepeatWithAFirstAttemptReturnsTheFirstResult(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Config{NodeCount: 1})
+	tenant := f.createTenant("acme")
+	_, err := tenant.SplitShard(t.Context(), []byte("m"))
+	require.NoError(t, err)
+	transaction := harness.Tenant{Name: "acme"}.MakeRequest(http.MethodPost, "/transactions")
+	transaction.Body, transaction.IdempotencyKey = `{"items": [{"key": "YQ==", "add": "1"}, {"key": "eg==", "add": "1"}]}`, "once"
+	for _, write := range []harness.Request{harness.Tenant{Name: "acme"}.MakePut("a", "1"), transaction} {
+		write.FirstAttempt = f.put(tenant, "a", "0")
+		first := write.RequireSuccess(t, f.Nodes[0])
+		f.put(tenant, "a", "7")
+		require.Equal(t, first.Body, write.RequireSuccess(t, f.Nodes[0]).Body)
+		require.Equal(t, "7", f.readTenant(tenant)["a"])
+	}
+}
+
 func TestWriteIsRefusedOnceCleanupHasPassedItsFirstAttempt(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, fastCleanup)

@@ -99,6 +99,7 @@ func (r *Router) startDelivery(ctx context.Context, request *wire.Request, class
 		} else {
 			d.fixFirstAttempt(ctx)
 		}
+		request.HasIdempotencyKey = d.fixedFirstAttempt.isFromCaller
 	}
 	return d
 }

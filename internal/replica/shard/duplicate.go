@@ -59,7 +59,11 @@ func (e *evaluator) findEarlierAttempt(call *Call, key []byte) (mvcc.RetryRecord
 			return makeRetryRecord(&write.mutation), true, nil
 		}
 	}
-	return e.host.Reader().FindRequest(call.tenant(), key, keyspace.RequestID(request.RequestId), hlc.Timestamp(request.FirstAttempt))
+	searchedAbove := hlc.Timestamp(request.FirstAttempt)
+	if request.HasIdempotencyKey { // Its caller's first attempt can be as old as the retention.
+		searchedAbove = hlc.Max
+	}
+	return e.host.Reader().FindRequest(call.tenant(), key, keyspace.RequestID(request.RequestId), searchedAbove)
 }
 
 func makeRetryRecord(mutation *wire.Mutation) mvcc.RetryRecord {

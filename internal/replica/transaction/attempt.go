@@ -173,6 +173,7 @@ func (a *attempt) decide(ctx context.Context, verdict *wire.Attempt, ranges []*w
 		Operation: wire.Operation_OPERATION_DECIDE, ShardId: request.ShardId, TenantId: request.TenantId, Key: request.Key,
 		After: max(a.begunAt, after), Attempt: verdict, Steps: request.Steps, Ranges: ranges,
 		RequestId: request.RequestId, FirstAttempt: request.FirstAttempt, IsFirstAttempt: request.IsFirstAttempt, ChecksFenceFirst: request.ChecksFenceFirst,
+		HasIdempotencyKey: request.HasIdempotencyKey,
 	})
 }
 
