@@ -441,7 +441,9 @@ type Request struct {
 	// The same in every attempt that may have been received. The write is stamped above it, which bounds the search for duplicates.
 	FirstAttempt uint64 `protobuf:"fixed64,11,opt,name=first_attempt,json=firstAttempt,proto3" json:"first_attempt,omitempty"`
 	// No other attempt with this request_id may have been applied before this one was sent, and none will set this flag unless this one is refused.
-	IsFirstAttempt    bool      `protobuf:"varint,12,opt,name=is_first_attempt,json=isFirstAttempt,proto3" json:"is_first_attempt,omitempty"`
+	IsFirstAttempt bool `protobuf:"varint,12,opt,name=is_first_attempt,json=isFirstAttempt,proto3" json:"is_first_attempt,omitempty"`
+	// No attempt with this request_id sets is_first_attempt, so each has a retry record, and the versions need no search. Cluster version 4 searches anyway.
+	HasIdempotencyKey bool      `protobuf:"varint,520,opt,name=has_idempotency_key,json=hasIdempotencyKey,proto3" json:"has_idempotency_key,omitempty"`
 	Condition         Condition `protobuf:"varint,13,opt,name=condition,proto3,enum=driftproof.internal.v1.Condition" json:"condition,omitempty"`
 	ExpectedTimestamp uint64    `protobuf:"fixed64,14,opt,name=expected_timestamp,json=expectedTimestamp,proto3" json:"expected_timestamp,omitempty"`
 	// The catalog has confirmed that tenant_id exists at timestamp at, so the read passes a fence.
@@ -638,6 +640,13 @@ func (x *Request) GetFirstAttempt() uint64 {
 func (x *Request) GetIsFirstAttempt() bool {
 	if x != nil {
 		return x.IsFirstAttempt
+	}
+	return false
+}
+
+func (x *Request) GetHasIdempotencyKey() bool {
+	if x != nil {
+		return x.HasIdempotencyKey
 	}
 	return false
 }
@@ -2333,7 +2342,7 @@ var File_internal_wire_request_proto protoreflect.FileDescriptor
 
 const file_internal_wire_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/request.proto\x12\x16driftproof.internal.v1\x1a\x1dinternal/wire/diagnosis.proto\x1a\x19internal/wire/shard.proto\x1a\x1binternal/wire/version.proto\"\xe5\x11\n" +
+	"\x1binternal/wire/request.proto\x12\x16driftproof.internal.v1\x1a\x1dinternal/wire/diagnosis.proto\x1a\x19internal/wire/shard.proto\x1a\x1binternal/wire/version.proto\"\x96\x12\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12?\n" +
 	"\toperation\x18\x02 \x01(\x0e2!.driftproof.internal.v1.OperationR\toperation\x12\x19\n" +
@@ -2349,7 +2358,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"request_id\x18\n" +
 	" \x01(\fR\trequestId\x12#\n" +
 	"\rfirst_attempt\x18\v \x01(\x06R\ffirstAttempt\x12(\n" +
-	"\x10is_first_attempt\x18\f \x01(\bR\x0eisFirstAttempt\x12?\n" +
+	"\x10is_first_attempt\x18\f \x01(\bR\x0eisFirstAttempt\x12/\n" +
+	"\x13has_idempotency_key\x18\x88\x04 \x01(\bR\x11hasIdempotencyKey\x12?\n" +
 	"\tcondition\x18\r \x01(\x0e2!.driftproof.internal.v1.ConditionR\tcondition\x12-\n" +
 	"\x12expected_timestamp\x18\x0e \x01(\x06R\x11expectedTimestamp\x12\x1a\n" +
 	"\bresolved\x18\x0f \x01(\bR\bresolved\x12\x17\n" +
