@@ -32,6 +32,8 @@ type openAPIClient struct {
 	pathParameters map[string]string
 	// untestedIDs has the operations without a successful call.
 	untestedIDs map[string]bool
+	// firstAttempt is sent unless it is empty.
+	firstAttempt string
 }
 
 func newOpenAPIClient(t *testing.T, cluster *localcluster.Cluster) *openAPIClient {
@@ -74,6 +76,9 @@ func (c *openAPIClient) sendRequest(operationID, query, body string) (input *ope
 		request, err := http.NewRequestWithContext(c.t.Context(), route.Method, "https://"+c.address+path+"?timeout=1m&"+query, strings.NewReader(body))
 		require.NoError(c.t, err)
 		request.Header.Set("Authorization", "Bearer "+c.token)
+		if c.firstAttempt != "" {
+			request.Header.Set("Driftproof-First-Attempt", c.firstAttempt)
+		}
 		if route.Operation.RequestBody != nil {
 			for contentType := range route.Operation.RequestBody.Value.Content {
 				request.Header.Set("Content-Type", contentType)
@@ -202,7 +207,11 @@ func (c *openAPIClient) callBackupOperations(backupURL string) {
 	c.callOperation("getRestore", "", "")
 	c.callOperation("cancelRestore", "", "")
 	c.callOperation("listRestores", "", "")
+	refusal := c.validateCall("stopBackup", "", "")
+	require.Equal(c.t, http.StatusPreconditionFailed, refusal.status)
+	c.firstAttempt = refusal.header.Get("Driftproof-Timestamp")
 	c.callOperation("stopBackup", "", "")
+	c.firstAttempt = ""
 }
 
 func (c *openAPIClient) callDiagnosisOperations() {

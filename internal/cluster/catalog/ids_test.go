@@ -40,33 +40,40 @@ func TestRepeatedUpgradeIssuesOtherIDs(t *testing.T) {
 
 // Both catalogs start from the same state, as a cluster does after a rollback of all disks.
 func TestIDsOfABurstAreNotIssuedAgain(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		time.Sleep(time.Until(time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC)))
-		issueIDs := func(count int) (tenantIDs, snapshotIDs []uint64, restoreID uint64) {
-			f := newFixture(t, 2)
-			f.plan.ClusterVersion = wire.EncodeClusterVersion(clusterversion.State{Active: clusterversion.Guarded, Required: clusterversion.Guarded})
-			f.hasRestarted = true
-			f.takeOver()
+	for name, test := range map[string]struct {
+		count   int
+		issueID func(f *fixture, index int) uint64
+	}{
+		"tenant": {500, func(f *fixture, index int) uint64 { return f.createTenant(fmt.Sprint("tenant-", index)).Id }},
+		"snapshot": {500, func(f *fixture, _ int) uint64 {
+			snapshot, err := f.createSnapshot(0, time.Minute, 0)
+			require.NoError(f, err)
+			return snapshot.Id
+		}},
+		"restore": {1, func(f *fixture, _ int) uint64 {
 			job, err := f.catalog.StartRestoreJob(f.ctx, f.newOrigin(), &wire.RestoreOptions{})
-			require.NoError(t, err)
-			tenantIDs, snapshotIDs = make([]uint64, count), make([]uint64, 2*count)
-			var creations sync.WaitGroup
-			for index := range tenantIDs {
-				creations.Go(func() { tenantIDs[index] = f.createTenant(fmt.Sprint("tenant-", index)).Id })
+			require.NoError(f, err)
+			return job.Id
+		}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			time.Sleep(time.Until(time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC)))
+			issueIDs := func(count int) []uint64 {
+				f := newFixture(t, 2)
+				f.plan.ClusterVersion = wire.EncodeClusterVersion(clusterversion.State{Active: clusterversion.Guarded, Required: clusterversion.Guarded})
+				f.hasRestarted = true
+				f.takeOver()
+				ids := make([]uint64, count)
+				var creations sync.WaitGroup
+				for index := range ids {
+					creations.Go(func() { ids[index] = test.issueID(f, index) })
+				}
+				creations.Wait()
+				return ids
 			}
-			creations.Wait()
-			for index := range snapshotIDs {
-				snapshot, err := f.createSnapshot(0, time.Minute, 0)
-				require.NoError(t, err)
-				snapshotIDs[index] = snapshot.Id
-			}
-			return tenantIDs, snapshotIDs, job.Id
-		}
-		undoneTenantIDs, undoneSnapshotIDs, undoneRestoreID := issueIDs(300)
-		time.Sleep(10 * time.Millisecond)
-		tenantIDs, snapshotIDs, restoreID := issueIDs(1)
-		require.Greater(t, tenantIDs[0], slices.Max(undoneTenantIDs))
-		require.Greater(t, snapshotIDs[0], slices.Max(undoneSnapshotIDs))
-		require.Greater(t, restoreID, undoneRestoreID)
-	})
+			undoneIDs := issueIDs(test.count)
+			time.Sleep(10 * time.Millisecond)
+			require.Greater(t, issueIDs(1)[0], slices.Max(undoneIDs), name)
+		})
+	}
 }
