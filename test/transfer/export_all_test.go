@@ -34,7 +34,7 @@ func (f *fixture) runExportAll(directory string, flags ...string) (manifest bulk
 	}
 	entries, err := os.ReadDir(directory)
 	require.NoError(f.t, err)
-	require.Len(f.t, entries, len(paths)+1)
+	require.Len(f.t, entries, len(paths)+2) // The others are the manifest and the lock.
 	return manifest, paths
 }
 

@@ -49,6 +49,35 @@ func TestExportOfAllTenantsRewritesDamagedFiles(t *testing.T) {
 	require.Contains(t, other.requireFailure("", "export-all", directory, "--at", manifest.Timestamp.String()), "is of cluster")
 }
 
+func TestFailedRepairChangesNoFileOfTheExport(t *testing.T) {
+	t.Parallel()
+	f, directory := startFixture(t, localcluster.Config{NodeCount: 1}), t.TempDir()
+	f.createTenant("acme", "key", "1")
+	manifest, paths := f.runExportAll(directory)
+	require.NoError(t, os.Truncate(filepath.Join(directory, paths[0]), 5))
+	manifestPath := filepath.Join(directory, "export.json")
+	content, err := os.ReadFile(manifestPath)
+	require.NoError(t, err)
+	// The cluster's data differs from the export's, as after a rollback of its disks.
+	content = bytes.Replace(content, []byte(manifest.Checksum.String()), []byte((*manifest.Checksum + 1).String()), 1)
+	require.NoError(t, os.WriteFile(manifestPath, content, 0o600))
+	readFiles := func() map[string]string {
+		files := map[string]string{}
+		entries, err := os.ReadDir(directory)
+		require.NoError(t, err)
+		for _, entry := range entries {
+			content, err := os.ReadFile(filepath.Join(directory, entry.Name()))
+			require.NoError(t, err)
+			files[entry.Name()] = string(content)
+		}
+		return files
+	}
+	expected := readFiles()
+	require.Contains(t, f.requireFailure("", "export-all", directory, "--at", manifest.Timestamp.String()), "rolled back")
+	require.Equal(t, expected, readFiles())
+	require.Empty(t, f.listSnapshots())
+}
+
 func TestFailedRepeatOfExportStaysResumable(t *testing.T) {
 	t.Parallel()
 	f, directory := startFixture(t, localcluster.Config{NodeCount: 1}), t.TempDir()

@@ -74,7 +74,9 @@ func TestResumedExportOfAllTenantsDetectsARollback(t *testing.T) {
 	rollBack()
 	for _, directory := range []string{incomplete, complete} {
 		require.Contains(t, f.requireFailure("", "export-all", directory, "--at", at.String()), "rolled back since an earlier run")
-		require.NoFileExists(t, filepath.Join(directory, "export.json"))
 	}
+	require.NoFileExists(t, filepath.Join(incomplete, "export.json"))
+	require.NoFileExists(t, filepath.Join(complete, paths[1]), "the manifest lists a file of another history")
+	require.FileExists(t, filepath.Join(complete, "export.json"))
 	require.Empty(t, f.listSnapshots())
 }

@@ -14,7 +14,7 @@ import (
 // destination is a locked directory that is receiving a backup.
 type destination struct {
 	path string
-	lock *os.File
+	lock *bulk.LockedDirectory
 	// entries are the complete backups, oldest first.
 	entries []entry
 	// subdirectory is relative to path. It belongs to this run until isCommitted.

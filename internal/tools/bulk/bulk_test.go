@@ -66,3 +66,21 @@ func TestDirectoryIsCreatedInAnUnreadableParent(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, lock.Close())
 }
+
+// Two mounts of one share have the locks of its regular files in common, but not that of a directory. So have two directories with hard links.
+func TestLockReachesAnotherMount(t *testing.T) {
+	first, second := t.TempDir(), t.TempDir()
+	lock, err := LockDirectory(first)
+	require.NoError(t, err)
+	names, err := lock.Readdirnames(0)
+	require.NoError(t, err)
+	for _, name := range names {
+		require.NoError(t, os.Link(filepath.Join(first, name), filepath.Join(second, name)))
+	}
+	_, err = LockDirectory(second)
+	require.ErrorContains(t, err, "cannot lock")
+	require.NoError(t, lock.Close())
+	lock, err = LockDirectory(second)
+	require.NoError(t, err)
+	require.NoError(t, lock.Close())
+}

@@ -15,19 +15,36 @@ const (
 	FileMode      = 0o600
 )
 
+// lockName is a regular file, because a shared file system keeps the lock of a directory within one host.
+// It is never removed, since a run that has just opened it would then lock another file than the next one.
+const lockName = ".lock"
+
+// LockedDirectory is an open directory that no other run writes to.
+type LockedDirectory struct {
+	*os.File
+	lock *os.File
+}
+
+// Close also releases the lock.
+func (d *LockedDirectory) Close() error { return errors.Join(d.File.Close(), d.lock.Close()) }
+
 // LockDirectory creates the directory if needed, and holds an exclusive lock on it until the result is closed.
-func LockDirectory(path string) (*os.File, error) {
+func LockDirectory(path string) (*LockedDirectory, error) {
 	if err := createDirectory(filepath.Clean(path)); err != nil {
 		return nil, err
 	}
-	lock, err := os.Open(path)
+	lock, err := os.OpenFile(filepath.Join(path, lockName), os.O_RDWR|os.O_CREATE, FileMode)
 	if err != nil {
 		return nil, err
 	}
 	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
 		return nil, errors.Join(fmt.Errorf("cannot lock %s, which another backup or export may be writing to: %w", path, err), lock.Close())
 	}
-	return lock, nil
+	directory, err := os.Open(path)
+	if err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	return &LockedDirectory{File: directory, lock: lock}, nil
 }
 
 // createDirectory is a durable os.MkdirAll. It opens only the parents of the directories that it creates, since others may be unreadable.

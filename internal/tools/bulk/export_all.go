@@ -40,11 +40,7 @@ func (j Job) ExportAll(ctx context.Context, path string, options ExportAllOption
 		manifest = &Manifest{FormatVersion: FormatVersion, Timestamp: options.At, Since: options.Since}
 	// Without an explicit timestamp, a complete export is not the fresh one that the caller expects.
 	case isComplete && options.At == manifest.Timestamp && options.Since == manifest.Since:
-		damage := directory.checkFiles(manifest)
-		if damage == nil {
-			return manifest, j.checkClusterID(ctx, directory, manifest)
-		}
-		j.Progress.Printf("Repairing the export: %v", damage)
+		return manifest, j.repairExport(ctx, directory, manifest, options)
 	case isComplete:
 		return nil, fmt.Errorf("%s holds a complete export with %s; choose a new directory", path, manifest.formatFlags())
 	case manifest.hasHeldOnlySince() && options.Since == manifest.Since:
@@ -63,7 +59,7 @@ func (j Job) ExportAll(ctx context.Context, path string, options ExportAllOption
 	complete := *manifest
 	stopRenewal := j.startResumeRenewal(ctx, directory, manifest)
 	if err = j.checkClusterSince(ctx, options.Interval, options.Concurrency); err == nil {
-		err = j.exportTenants(ctx, directory, &complete, options.Concurrency)
+		err = j.exportTenants(ctx, directory, &complete, options.Concurrency, "")
 	}
 	stopRenewal()
 	if err == nil {
@@ -102,15 +98,6 @@ func (m *Manifest) hasHeldOnlySince() bool {
 
 func (m *Manifest) getOldestTimestamp() client.Timestamp { return cmp.Or(m.Since, m.Timestamp) }
 
-// checkClusterID refuses a complete export of another cluster. Its timestamp need not be readable.
-func (j Job) checkClusterID(ctx context.Context, directory exportDirectory, manifest *Manifest) error {
-	info, err := j.GetCatalogInfo(ctx, 0)
-	if err == nil && info.ClusterID != manifest.ClusterID {
-		return fmt.Errorf("the export in %s is of cluster %s, but this is cluster %s; choose a new directory", directory.Name(), manifest.ClusterID, info.ClusterID)
-	}
-	return err
-}
-
 // bindManifest binds a new manifest to the cluster, or checks that a resumed one belongs to it. Its timestamps are held.
 func (j Job) bindManifest(ctx context.Context, directory exportDirectory, manifest *Manifest) error {
 	if manifest.Since > manifest.Timestamp {
@@ -125,15 +112,15 @@ func (j Job) bindManifest(ctx context.Context, directory exportDirectory, manife
 			"wait for 'driftproof restore' or repeat it, and then export at a later timestamp", manifest.Timestamp)}
 	}
 	if manifest.ClusterID != "" && (manifest.ClusterID != info.ClusterID || manifest.CatalogChecksum != info.Checksum) {
-		return permanentError{fmt.Errorf("the incomplete export in %s is of cluster %s, but this is cluster %s or has been rolled back since; "+
+		return permanentError{fmt.Errorf("the export in %s is of cluster %s, but this is cluster %s or has been rolled back since; "+
 			"choose a new directory", directory.Name(), manifest.ClusterID, info.ClusterID)}
 	}
 	manifest.ClusterID, manifest.CatalogChecksum = info.ClusterID, info.Checksum
 	return nil
 }
 
-// exportTenants writes the missing and the damaged files, and lists all files in manifest.
-func (j Job) exportTenants(ctx context.Context, directory exportDirectory, manifest *Manifest, concurrency int) error {
+// exportTenants writes the missing and the damaged files with suffix after their names, and lists all files in manifest.
+func (j Job) exportTenants(ctx context.Context, directory exportDirectory, manifest *Manifest, concurrency int, suffix string) error {
 	tenants, err := j.ListTenants(ctx, manifest.Timestamp)
 	if err == nil && manifest.Since != 0 {
 		manifest.DeletedTenants, err = j.listDeletedTenants(ctx, manifest.Since, tenants)
@@ -158,7 +145,7 @@ func (j Job) exportTenants(ctx context.Context, directory exportDirectory, manif
 	group.SetLimit(concurrency)
 	for index := 0; index < len(tenants) && !hasFailed.Load(); index++ {
 		group.Go(func() (err error) {
-			if manifest.Tenants[index], err = j.exportFile(ctx, directory, manifest, tenants[index], recordedSizes, log, &checksum); err != nil {
+			if manifest.Tenants[index], err = j.exportFile(ctx, directory, manifest, tenants[index], recordedSizes, log, &checksum, suffix); err != nil {
 				hasFailed.Store(true)
 				return fmt.Errorf("tenant %s: %w", tenants[index].Name, err)
 			}
@@ -190,7 +177,7 @@ func (j Job) listDeletedTenants(ctx context.Context, since client.Timestamp, rem
 // exportFile writes the tenant's file unless it is complete, and adds the tenant to checksum.
 // recordedSizes is empty, and the manifest has no Checksum, unless the export was complete before.
 func (j Job) exportFile(ctx context.Context, directory exportDirectory, manifest *Manifest, info client.TenantInfo,
-	recordedSizes map[string]int64, log *checksumLog, checksum *clusterChecksum,
+	recordedSizes map[string]int64, log *checksumLog, checksum *clusterChecksum, suffix string,
 ) (TenantFile, error) {
 	// The ID keeps names apart that differ only in case, and no file starts with a dot or a hyphen.
 	file := TenantFile{TenantIdentity: TenantIdentity{info.Name, info.ID}, Path: fmt.Sprintf("%d-%s.jsonl", info.ID, info.Name)}
@@ -199,11 +186,13 @@ func (j Job) exportFile(ctx context.Context, directory exportDirectory, manifest
 	}
 	var scanned ScanSummary
 	var err error
+	name := file.Path
 	// Only a recorded checksum shows that a file is from the cluster's present history.
 	if (manifest.Checksum != nil || log.hasEntry(file.Path)) && directory.checkFile(file.Path, recordedSizes) == nil {
 		scanned, err = j.readChecksum(ctx, info, manifest.Timestamp)
 	} else {
-		err = directory.writeFile(file.Path, func(output io.Writer) (err error) {
+		name += suffix
+		err = directory.writeFile(name, func(output io.Writer) (err error) {
 			scanned, err = j.writeRecords(ctx, j.Cluster.OpenTenant(info), Interval{At: manifest.Timestamp, Since: file.Since}, output, client.AllowFollower())
 			return err
 		})
@@ -215,7 +204,7 @@ func (j Job) exportFile(ctx context.Context, directory exportDirectory, manifest
 		return file, err
 	}
 	checksum.addTenant(info, scanned)
-	status, err := os.Stat(directory.getPath(file.Path))
+	status, err := os.Stat(directory.getPath(name))
 	if err == nil {
 		file.ByteCount = status.Size()
 	}

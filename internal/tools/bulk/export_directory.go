@@ -57,14 +57,16 @@ type TenantFile struct {
 }
 
 // exportDirectory is a locked directory. A file in progress has partialSuffix.
-type exportDirectory struct{ *os.File }
+type exportDirectory struct{ *LockedDirectory }
 
 func (d exportDirectory) getPath(name string) string { return filepath.Join(d.Name(), name) }
 
 // readManifest returns nil if no export has begun in the directory.
 func (d exportDirectory) readManifest() (manifest *Manifest, isComplete bool, err error) {
 	names, err := d.Readdirnames(0)
-	names = slices.DeleteFunc(names, func(name string) bool { return name == incompleteManifestName+partialSuffix || name == "lost+found" })
+	names = slices.DeleteFunc(names, func(name string) bool {
+		return name == incompleteManifestName+partialSuffix || name == lockName || name == "lost+found"
+	})
 	if err != nil || len(names) == 0 {
 		return nil, false, err
 	}
@@ -145,16 +147,13 @@ func (d exportDirectory) writeFile(name string, fill func(io.Writer) error) erro
 	return os.Rename(file.Name(), d.getPath(name))
 }
 
-// writeIncompleteManifest also makes the names of all earlier files durable. It removes the manifest of an export under repair.
+// writeIncompleteManifest also makes the names of all earlier files durable.
 func (d exportDirectory) writeIncompleteManifest(manifest *Manifest) error {
 	err := d.writeFile(incompleteManifestName, func(output io.Writer) error {
 		encoder := json.NewEncoder(output)
 		encoder.SetIndent("", "  ")
 		return encoder.Encode(manifest)
 	})
-	if err == nil {
-		err = os.RemoveAll(d.getPath(manifestName))
-	}
 	return errors.Join(err, d.Sync())
 }
 
