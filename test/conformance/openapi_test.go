@@ -123,6 +123,16 @@ func (c *openAPIClient) callOperation(operationID, query, body string) object {
 	return decodeObject(c.t, response.body)
 }
 
+// callDestructiveOperation takes its first attempt from the refusal of a call without one.
+func (c *openAPIClient) callDestructiveOperation(operationID, body string) {
+	c.t.Helper()
+	refusal := c.validateCall(operationID, "", body)
+	require.Equal(c.t, http.StatusPreconditionFailed, refusal.status)
+	c.firstAttempt = refusal.header.Get("Driftproof-Timestamp")
+	c.callOperation(operationID, "", body)
+	c.firstAttempt = ""
+}
+
 // readEvents validates the lines of a watch until each of types has arrived, and returns the last cursor.
 func (c *openAPIClient) readEvents(operationID, body string, types ...string) (cursor string) {
 	c.t.Helper()
@@ -207,11 +217,7 @@ func (c *openAPIClient) callBackupOperations(backupURL string) {
 	c.callOperation("getRestore", "", "")
 	c.callOperation("cancelRestore", "", "")
 	c.callOperation("listRestores", "", "")
-	refusal := c.validateCall("stopBackup", "", "")
-	require.Equal(c.t, http.StatusPreconditionFailed, refusal.status)
-	c.firstAttempt = refusal.header.Get("Driftproof-Timestamp")
-	c.callOperation("stopBackup", "", "")
-	c.firstAttempt = ""
+	c.callDestructiveOperation("stopBackup", "")
 }
 
 func (c *openAPIClient) callDiagnosisOperations() {
@@ -228,7 +234,7 @@ func (c *openAPIClient) callAccessOperations() {
 	c.callOperation("revokeToken", "", "")
 	c.callOperation("setLimits", "", `{"operations_per_second": 100000}`)
 	c.callOperation("getLimits", "", "")
-	c.callOperation("setRetention", "", `{"retention": "0s", "delete_old_versions": true}`)
+	c.callDestructiveOperation("setRetention", `{"retention": "0s", "delete_old_versions": true}`)
 	c.callOperation("getRetention", "", "")
 	require.NotEmpty(c.t, c.callOperation("listLimits", "", "")["limits"])
 }

@@ -1,7 +1,6 @@
 package catalog_test
 
 import (
-	"fmt"
 	"slices"
 	"sync"
 	"testing"
@@ -42,15 +41,20 @@ func TestRepeatedUpgradeIssuesOtherIDs(t *testing.T) {
 func TestIDsOfABurstAreNotIssuedAgain(t *testing.T) {
 	for name, test := range map[string]struct {
 		count   int
-		issueID func(f *fixture, index int) uint64
+		issueID func(f *fixture) uint64
 	}{
-		"tenant": {500, func(f *fixture, index int) uint64 { return f.createTenant(fmt.Sprint("tenant-", index)).Id }},
-		"snapshot": {500, func(f *fixture, _ int) uint64 {
+		// A creation also reads the name's history, which takes the fixture over a millisecond.
+		"tenant": {500, func(f *fixture) uint64 {
+			reserved, err := f.changeReservation(0, reservationTTL, "")
+			require.NoError(f, err)
+			return reserved.Id
+		}},
+		"snapshot": {500, func(f *fixture) uint64 {
 			snapshot, err := f.createSnapshot(0, time.Minute, 0)
 			require.NoError(f, err)
 			return snapshot.Id
 		}},
-		"restore": {1, func(f *fixture, _ int) uint64 {
+		"restore": {1, func(f *fixture) uint64 {
 			job, err := f.catalog.StartRestoreJob(f.ctx, f.newOrigin(), &wire.RestoreOptions{})
 			require.NoError(f, err)
 			return job.Id
@@ -66,7 +70,7 @@ func TestIDsOfABurstAreNotIssuedAgain(t *testing.T) {
 				ids := make([]uint64, count)
 				var creations sync.WaitGroup
 				for index := range ids {
-					creations.Go(func() { ids[index] = test.issueID(f, index) })
+					creations.Go(func() { ids[index] = test.issueID(f) })
 				}
 				creations.Wait()
 				return ids
