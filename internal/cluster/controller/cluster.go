@@ -76,8 +76,8 @@ type nodeEntry struct {
 	mergedAt    time.Time
 	// returnedAt is the end of the last silence of at least half the repair delay.
 	returnedAt time.Time
-	// silentFor and healthyFor grow by planning intervals, so a pause of this process adds nothing.
-	silentFor, healthyFor time.Duration
+	// silentFor, healthyFor and fullFor grow by planning intervals, so a pause of this process adds nothing.
+	silentFor, healthyFor, fullFor time.Duration
 	// utilization is the average of placement.EstimateUtilization over utilizationPeriod, or 0 for a node that is not live.
 	utilization placement.Utilization
 	capacity    placement.CapacityMeter

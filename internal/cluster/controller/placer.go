@@ -109,6 +109,9 @@ func (p *placer) preparePass(now time.Time, elapsed time.Duration) (input placem
 		} else {
 			entry.silentFor, entry.healthyFor, entry.utilization = min(entry.silentFor+elapsed, max(c.repairDelay, startTimeout)), 0, placement.Utilization{}
 		}
+		if entry.fullFor += elapsed; !entry.report.GetDiskFull() {
+			entry.fullFor = 0
+		}
 		c.updateInactivity(entry)
 	}
 	for _, shard := range c.shards {

@@ -17,6 +17,8 @@ import (
 const (
 	// settleDelay is how long a node must have been live with a healthy clock before it takes part in balancing.
 	settleDelay = 5 * time.Second
+	// fullDiskDelay is how long a node must have been full before its replicas are replaced.
+	fullDiskDelay = 15 * time.Second
 	// startTimeout is how long a repair waits for the first report of its best target.
 	startTimeout = 5 * time.Second
 	// The planner sees utilization and disk space in steps, so that noise causes no pass.
@@ -60,6 +62,7 @@ func (p *placer) buildNodeView(n *nodeEntry, now time.Time) placement.NodeView {
 		view.ReservedBytes = view.AvailableBytes - measureSpareBytes(n.report.Metrics.GetDisk())
 		view.Utilization = math.Round(n.utilization.Process*utilizationSteps) / utilizationSteps
 		view.Capacity = n.capacity.GetCapacity(now)
+		view.HasLastingFullDisk = view.IsDiskFull && n.fullFor >= fullDiskDelay
 		view.IsSettled = n.report.ClockHealthy && n.healthyFor >= settleDelay
 	case n.isRetired:
 		view.State = placement.NodeRetired

@@ -33,6 +33,8 @@ type NodeView struct {
 	// IsSettled is set once the node has been live with a healthy clock for a while.
 	IsSettled                    bool
 	IsClockUnhealthy, IsDiskFull bool
+	// HasLastingFullDisk is set once IsDiskFull has outlasted temporary files.
+	HasLastingFullDisk bool
 	// HasMerged is set for Policy.MergeInterval after a merge on the node.
 	HasMerged bool
 	// IsDegraded is set while the node transfers its leaderships by itself, and refuses others.

@@ -26,7 +26,7 @@ func acceptAnyZone(*zoneNodes, int) bool { return true }
 // planRepairs restores the number of replicas first, and then their spread over zones.
 func (p *planner) planRepairs() {
 	for _, stage := range []func(*ShardView){
-		p.superviseChange, p.removeSurplusVoter, p.replaceLostVoter, p.addMissingVoter, p.replaceLeavingVoter, p.spreadOverZones,
+		p.superviseChange, p.removeSurplusVoter, p.replaceLostVoter, p.addMissingVoter, p.replaceLeavingVoter, p.replaceFullVoter, p.spreadOverZones,
 	} {
 		p.visitReadyShards(stage)
 	}

@@ -71,6 +71,61 @@ func TestPutsAreRefusedOnceTheMajorityNeedsAFullNode(t *testing.T) {
 	}
 }
 
+// countVoters returns the voters of the shard of "key" before and after a change in progress, or 3 while it has no leader.
+func countVoters(c *Cluster, tenant kvclient.TenantInfo) int {
+	descriptor, _ := c.Locate(tenant.ID, "key")
+	if descriptor == nil {
+		return 3
+	}
+	return len(slices.DeleteFunc(slices.Clone(descriptor.Replicas), func(member *wire.Replica) bool { return !member.IsLastingVoter() }))
+}
+
+func TestPausedVoterIsReplacedOnlyWithoutLosingAZone(t *testing.T) {
+	for name, test := range map[string]struct {
+		nodeCount, zoneCount int
+		isReplaced           bool
+	}{
+		"no other node":       {3, 3, false},
+		"only in other zones": {5, 3, false},
+		"a node in its zone":  {6, 3, true},
+		"an unused zone":      {4, 4, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, Config{NodeCount: test.nodeCount, ZoneCount: test.zoneCount}, func(c *Cluster) {
+				client, tenant, full := createTenantWithKey(c)
+				if test.nodeCount == 5 {
+					full = c.Nodes[2]
+				}
+				require.True(c, findMember(full, tenant).IsVoter())
+				full.SetDiskFull(true)
+				isRemoved := func() bool {
+					require.Equal(c, 3, countVoters(c, tenant))
+					return findMember(full, tenant) == nil && countStoredVersions(full, tenant, "key") == 0
+				}
+				require.False(c, putUntil(client, tenant, 10*time.Second, isRemoved))
+				require.Equal(c, test.isReplaced, putUntil(client, tenant, 30*time.Second, isRemoved))
+			})
+		})
+	}
+}
+
+func TestPowerLossDuringTheReplacementOfAPausedVoterLosesNothing(t *testing.T) {
+	for _, role := range []wire.Role{wire.Role_ROLE_OUTGOING, wire.Role_ROLE_DEPARTING} {
+		t.Run(role.String(), func(t *testing.T) {
+			runScenario(t, Config{NodeCount: 4, ZoneCount: 4, NetworkLatency: 10 * time.Millisecond}, func(c *Cluster) {
+				client, tenant, full := createTenantWithKey(c)
+				full.SetDiskFull(true)
+				putUntil(client, tenant, 10*time.Second, isNever)
+				for deadline := c.now + 20*time.Second; findMember(full, tenant).GetRole() != role; c.Sleep(time.Millisecond) {
+					require.Less(c, c.now, deadline, "the replica never became %v", role)
+				}
+				restartAfterPowerLoss(c)
+				c.WaitUntil("puts resume", func() bool { return client.Write(tenant, "key", Write{}).IsServed() })
+			})
+		})
+	}
+}
+
 func countPrunedReplicas(node *Node) (count int) {
 	if node.IsOpen() {
 		shards, err := node.instance.components.Engine.LoadShards()
