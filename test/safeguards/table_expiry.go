@@ -10,7 +10,7 @@ var expirySafeguards = []safeguard{
 	},
 	{
 		name: "E1-fenced-tenant", guard: inSimulation("TestExpirySkipsADeletedTenant"), expected: `follows the fence of tenant`,
-		edits: []edit{replace(" || l.evaluator.findFence(tenant) != nil", "")},
+		edits: []edit{replace(" || l.evaluator.findFence(tenant) != nil", ""), replace("r.fences[expiry.Key.Tenant()] != nil || ", "")},
 	},
 	{
 		name: "E1-disk-space", guard: inSimulation("TestExpiriesWaitForSpaceOnExhaustedDisks"), expected: `an expiry was written to exhausted disks`,

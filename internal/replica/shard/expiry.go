@@ -224,6 +224,7 @@ func (r *Replica) continueExpiryScan() {
 // isKnownObsolete reads only memory. It keeps deleted tenants, and the keys whose TTL is often renewed, from using up maxExpiryRate.
 func (r *Replica) isKnownObsolete(expiry mvcc.Expiry) bool {
 	version, isCached := r.host.Cache().findVersion(r.leader.evaluator.cacheOwner, expiry.Key.Tenant(), expiry.Key.UserKey(), hlc.Max)
+	// safeguard: E1-fenced-tenant
 	return r.fences[expiry.Key.Tenant()] != nil || (isCached && version.Timestamp > expiry.Version && (version.Deleted || version.ExpiresAt != expiry.ExpiresAt))
 }
 
