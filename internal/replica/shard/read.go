@@ -38,13 +38,7 @@ type readQueue struct {
 }
 
 func isRead(operation wire.Operation) bool {
-	switch operation {
-	case wire.Operation_OPERATION_GET, wire.Operation_OPERATION_SCAN, wire.Operation_OPERATION_HISTORY,
-		wire.Operation_OPERATION_READ_TIMESTAMP, wire.Operation_OPERATION_POLL:
-		return true
-	default:
-		return false
-	}
+	return operation.GetProperties().Effect == wire.EffectRead
 }
 
 // confirmRead lets a read run while its node probes a supporter. Without one, it waits for a round of the whole shard.

@@ -100,7 +100,7 @@ func (h *writeHolds) removeExpired(now time.Duration) {
 
 // delaysWrite reports whether call must wait. Its first wait fixes the end of all, within half of its remaining time.
 func (h *writeHolds) delaysWrite(call *Call, now time.Duration) bool {
-	if len(h.byID) == 0 || (!call.Request.IsWrite() && call.Request.Operation != wire.Operation_OPERATION_PREPARE) || !h.coversWrite(call) {
+	if len(h.byID) == 0 || !call.Request.MayStore() || !h.coversWrite(call) {
 		return false
 	}
 	// safeguard: T13-hold-limit
