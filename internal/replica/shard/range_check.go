@@ -75,7 +75,7 @@ func (r *Replica) searchNextPage(l *leadership, check *rangeCheck) {
 	}}
 	host, id := r.host, check.view.Shard
 	read := r.newRead(&Call{
-		Request: &wire.Request{Operation: wire.Operation_OPERATION_SCAN, Limit: 1},
+		Request: &wire.Request{Operation: wire.Operation_OPERATION_SCAN, TenantId: check.call.Request.TenantId, Limit: 1},
 		Respond: func(_ *Call, response *wire.Response) {
 			host.Post(id, func() {
 				if r.leader == l && !check.call.isFinished {

@@ -10,7 +10,7 @@ import (
 )
 
 // tenantPool executes reads of a bounded size in turns by tenant, so a tenant waits for at most one read of each other tenant.
-// The reads that a replica makes for itself have no deadline, and share the turn of tenant 0. It is safe for concurrent use.
+// The reads that a replica starts have no deadline, and those without a tenant share one turn. It is safe for concurrent use.
 type tenantPool struct {
 	pool    *task.Pool
 	execute func(shard.Read)
