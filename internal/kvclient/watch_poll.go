@@ -130,8 +130,15 @@ func (w *watcher) startPoll(ctx context.Context, part *watchPart, delay pollDela
 		} else if delay.duration > 0 {
 			_ = runtime.Sleep(ctx, delay.duration)
 		}
+		tenant, key := keyspace.TenantID(request.TenantId), request.Key
 		result := w.sendPoll(ctx, request, refusedBytes)
 		result.part, result.plan = part, plan
+		// A node of cluster version 3 only says that the operation is unknown, or needs a node certificate.
+		if code := result.response.Code; code == wire.Code_CODE_INVALID_ARGUMENT || code == wire.Code_CODE_PERMISSION_DENIED {
+			if isActive, err := w.session.db.isExtendedActive(ctx, tenant, key); err == nil && !isActive {
+				result.response = wire.ErrorResponse(wire.ErrNoEvidence)
+			}
+		}
 		w.results.add(result)
 	})
 }
