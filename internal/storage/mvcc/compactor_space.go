@@ -17,8 +17,9 @@ const (
 	flushSpaceTimeout, spacePollInterval = 3 * time.Second, 5 * time.Millisecond
 	// maxCreditBytes bounds the writes of compactions between two reads of the free space.
 	maxCreditBytes = 256 << 10
-	// A table's index has a key for each block, which has at least 3.6 KiB. indexedBlockBytes is lower, to cover the index's second level.
-	indexedBlockBytes = 3 << 10
+	// A table's index has a key for each block, which is at least half full on average. An entry of
+	// maxIndexedEntryBytes counts as a block of its own, with an eighth more for the index's second level.
+	indexedBlockBytes, maxIndexedEntryBytes = 2 << 10, 2304
 	// A manifest is replaced at 1/manifestSpaceDivisor of the space for cleanup. Pebble keeps the previous one too.
 	manifestSpaceDivisor = 4
 )
@@ -43,7 +44,7 @@ func measureIndexBytes(batch *pebble.Batch) int64 {
 	reader := batch.Reader()
 	// The commit reports a malformed batch.
 	for _, key, value, isValid, _ := reader.Next(); isValid; _, key, value, isValid, _ = reader.Next() {
-		product += int64(len(key) * (len(key) + min(len(value), minBlobValueBytes)))
+		product += int64(len(key) * min(len(key)+min(len(value), minBlobValueBytes), maxIndexedEntryBytes))
 	}
 	return product / indexedBlockBytes
 }

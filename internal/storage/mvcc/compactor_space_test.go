@@ -100,9 +100,9 @@ func TestFlushWaitsForTheSpaceOfACompactionsOutput(t *testing.T) {
 }
 
 func TestFlushWritesNoMoreThanTheDeferredBytes(t *testing.T) {
-	for _, keyBytes := range []int{100, 1000, 2000, 4000} {
+	// Escaping can make a stored key longer than a block, which then ends between two of its versions.
+	for _, keyBytes := range []int{100, 1000, 2000, 4000, 4500} {
 		f := newFixture(t, Options{ManualFlush: true})
-		// Every block ends between two versions of a key, where the index needs the whole key.
 		f.write(func(batch *Batch) {
 			for index := range 2 << 20 / keyBytes {
 				putVersion(batch, string(makeNoise(hlc.Timestamp(index), keyBytes)), 1, []byte{})
@@ -132,4 +132,21 @@ func TestManifestStaysWithinTheSpaceForCleanup(t *testing.T) {
 		require.NoError(t, f.compactor.compactRanges(t.Context(), makeTagRange(tagVersion)))
 	}
 	require.Less(t, f.manifests.newest.writtenBytes, space.ReadCleanupBytes()/2)
+}
+
+func TestCompactionOfLongKeysWithTheirTombstonesTakesNoFurtherSpace(t *testing.T) {
+	for _, keyBytes := range []int{1400, 2000, 2048, 2120, 3000, 4000, keyspace.MaxKeyBytes} {
+		f := newFixture(t, Options{ManualFlush: true})
+		for index, value := range [][]byte{{}, nil} {
+			f.write(func(batch *Batch) {
+				for seed := range hlc.Timestamp(200) {
+					putVersion(batch, string(makeNoise(seed, keyBytes)), hlc.Timestamp(index+1), value)
+				}
+			})
+			require.NoError(t, f.Flush())
+		}
+		initialBytes := f.Metrics().Table.Local.LiveSize
+		require.NoError(t, f.compactor.compactRanges(t.Context(), makeTagRange(tagVersion)))
+		require.Less(t, f.Metrics().Table.Local.LiveSize, initialBytes, "keys of %d bytes", keyBytes)
+	}
 }

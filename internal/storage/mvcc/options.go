@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/storage/diskspace"
 )
 
@@ -145,6 +146,9 @@ func (e *Engine) makePebbleOptions() *pebble.Options {
 	options.Levels[0] = pebble.LevelOptions{
 		FilterPolicy:   bloom.FilterPolicy(10),
 		IndexBlockSize: 32 << 10,
+		// A block that ends between two versions of a key repeats that key twice, in the next block and in the index. So a block
+		// has room for several versions of the longest key, and ends before a key that does not fit, however little it holds.
+		BlockSize: keyspace.MaxKeyBytes + 256, BlockSizeThreshold: 10,
 	}
 	options.TargetFileSizes[0] = memtableBytes / 4
 	// An ingestion that is queued as a memtable returns before it is durable.

@@ -172,13 +172,6 @@ func TestPrunedReplicaAnswersNothingUntilItHasASnapshot(t *testing.T) {
 	runScenario(t, retainingConfig, func(c *Cluster) {
 		client, tenant, written, restoreFreeSpace := pruneFollower(c)
 		pruned := c.Nodes[2]
-		c.Sleep(time.Second)
-		pruned.SetDiskFull(true)
-		restoreFreeSpace()
-		pruned.CutPower(1)
-		pruned.Start()
-		c.Sleep(5 * time.Second)
-		require.Equal(c, 1, countPrunedReplicas(pruned))
 		descriptor, _ := c.Locate(tenant.ID, "key")
 		var code wire.Code
 		pruned.instance.components.Store.Submit([]*wire.Request{{
@@ -186,6 +179,13 @@ func TestPrunedReplicaAnswersNothingUntilItHasASnapshot(t *testing.T) {
 		}}, func(response *wire.Response) { code = response.Code })
 		c.Sleep(time.Second)
 		require.Equal(c, wire.Code_CODE_REDIRECT, code)
+
+		pruned.SetDiskFull(true)
+		restoreFreeSpace()
+		pruned.CutPower(1)
+		pruned.Start()
+		c.Sleep(5 * time.Second)
+		require.Equal(c, 1, countPrunedReplicas(pruned))
 
 		pruned.SetDiskFull(false)
 		require.True(c, isTrueWithin(c, 3*time.Second, func() bool { return countStoredVersions(pruned, tenant, "missed") == 1 }))
