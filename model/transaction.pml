@@ -159,6 +159,11 @@ end:	do
 			ADD(admitted[attempt], key);
 			WHEN(commitTimestamp[attempt] > highWater[key] && !IS_MUTANT(NO_ADMISSION)) highWater[key] = commitTimestamp[attempt] DONE
 		END
+		/* An admission reports a scan (T14), and all shards must admit a timestamp above that. */
+		STEP(phase[attempt] == PREPARING && prepared[attempt] == ALL_KEYS && timestamp > commitTimestamp[attempt])
+			commitTimestamp[attempt] = timestamp;
+			admitted[attempt] = 0
+		END
 		STEP(phase[attempt] == PREPARING && prepared[attempt] == ALL_KEYS && admitted[attempt] == ALL_KEYS && proposedAttempt == NONE)
 			if
 			:: (isRunning[attempt] || IS_MUTANT(COMMIT_WITHOUT_RUNNING)) && (retryRecord == 0 || IS_MUTANT(NO_DUPLICATE_CHECK)) ->

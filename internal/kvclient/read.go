@@ -45,6 +45,8 @@ type readView struct {
 	allowLease    bool
 	allowFollower bool
 	withChecksums bool
+	// requiresVersionAt is that of wire.Request.
+	requiresVersionAt bool
 	// cursors is nil unless the read is a scan that takes or returns a cursor.
 	cursors *cursorScan
 }
@@ -53,7 +55,7 @@ func (v readView) newRequest(operation wire.Operation, key []byte) *wire.Request
 	request := requestPool.Get().(*wire.Request)
 	request.Operation, request.TenantId, request.Key = operation, uint64(v.tenant), key
 	request.At, request.Since, request.Resolved, request.AllowFollower = uint64(v.at), uint64(v.since), v.isResolved, v.allowFollower
-	if v.at == 0 {
+	if request.RequiresVersionAt = v.requiresVersionAt; v.at == 0 {
 		request.After, request.AllowLease, request.RequireQuorum = uint64(v.after), v.allowLease, !v.allowLease
 	}
 	return request

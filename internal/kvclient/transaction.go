@@ -137,7 +137,7 @@ func (t *Tenant) Transact(ctx context.Context, transaction *Transaction) (Transa
 	if err != nil {
 		return TransactionResult{}, err
 	}
-	sums, err := t.collectSums(ctx, readView{tenant: tenant, at: timestamp, isResolved: true}, transaction.Items, response.Items)
+	sums, err := t.collectSums(ctx, readView{tenant: tenant, at: timestamp, isResolved: true, requiresVersionAt: true}, transaction.Items, response.Items)
 	if err != nil {
 		return TransactionResult{}, wire.Errorf(wire.Code_CODE_OUTCOME_UNKNOWN,
 			"the transaction was committed at timestamp %s, but the results of add could not be read: %v", timestamp, err)

@@ -93,7 +93,8 @@ const (
 	// Between nodes: validates and locks the steps and ranges in this shard. key is the lowest of their keys.
 	// attempt, steps, ranges, read_timestamp, tenant_created_at, after -> timestamp (of the lock), items, route; or as OPERATION_TRANSACT; or CODE_LOCKED.
 	Operation_OPERATION_PREPARE Operation = 41
-	// Between nodes: raises the high-water mark to after, and reserves that timestamp for attempt. -> route; or CODE_LOCKED.
+	// Between nodes: raises the high-water mark to after, and reserves that timestamp for attempt.
+	// -> route, timestamp (of the last current scan that has met a lock, or 0); or CODE_LOCKED.
 	Operation_OPERATION_ADMIT Operation = 42
 	// Within a node: commits or aborts attempt. It has the fields of its OPERATION_TRANSACT, but ranges are the keys that other shards
 	// have locked for writing. -> timestamp, is_repeated; or the refusal of an earlier attempt or a fence.
@@ -483,6 +484,8 @@ type Request struct {
 	KeepsLaterWrites bool `protobuf:"varint,462,opt,name=keeps_later_writes,json=keepsLaterWrites,proto3" json:"keeps_later_writes,omitempty"`
 	// A timestamp read also returns passed_time and accepts_rollback_fences.
 	DescribesLeader bool `protobuf:"varint,461,opt,name=describes_leader,json=describesLeader,proto3" json:"describes_leader,omitempty"`
+	// A get is answered only if the key has a version at exactly at, and then also below the watermark. Cluster version 4 ignores it.
+	RequiresVersionAt bool `protobuf:"varint,53,opt,name=requires_version_at,json=requiresVersionAt,proto3" json:"requires_version_at,omitempty"`
 	// A scan omits the values.
 	KeysOnly bool `protobuf:"varint,52,opt,name=keys_only,json=keysOnly,proto3" json:"keys_only,omitempty"`
 	// A scan returns item_count, key_bytes and value_bytes in place of items. It ignores since, reverse, limit and with_checksums.
@@ -808,6 +811,13 @@ func (x *Request) GetKeepsLaterWrites() bool {
 func (x *Request) GetDescribesLeader() bool {
 	if x != nil {
 		return x.DescribesLeader
+	}
+	return false
+}
+
+func (x *Request) GetRequiresVersionAt() bool {
+	if x != nil {
+		return x.RequiresVersionAt
 	}
 	return false
 }
@@ -2342,7 +2352,7 @@ var File_internal_wire_request_proto protoreflect.FileDescriptor
 
 const file_internal_wire_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/request.proto\x12\x16driftproof.internal.v1\x1a\x1dinternal/wire/diagnosis.proto\x1a\x19internal/wire/shard.proto\x1a\x1binternal/wire/version.proto\"\x96\x12\n" +
+	"\x1binternal/wire/request.proto\x12\x16driftproof.internal.v1\x1a\x1dinternal/wire/diagnosis.proto\x1a\x19internal/wire/shard.proto\x1a\x1binternal/wire/version.proto\"\xc6\x12\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12?\n" +
 	"\toperation\x18\x02 \x01(\x0e2!.driftproof.internal.v1.OperationR\toperation\x12\x19\n" +
@@ -2387,7 +2397,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x13ignores_group_limit\x18F \x01(\bR\x11ignoresGroupLimit\x12-\n" +
 	"\x12skips_changed_keys\x18\xcc\x03 \x01(\bR\x10skipsChangedKeys\x12-\n" +
 	"\x12keeps_later_writes\x18\xce\x03 \x01(\bR\x10keepsLaterWrites\x12*\n" +
-	"\x10describes_leader\x18\xcd\x03 \x01(\bR\x0fdescribesLeader\x12\x1b\n" +
+	"\x10describes_leader\x18\xcd\x03 \x01(\bR\x0fdescribesLeader\x12.\n" +
+	"\x13requires_version_at\x185 \x01(\bR\x11requiresVersionAt\x12\x1b\n" +
 	"\tkeys_only\x184 \x01(\bR\bkeysOnly\x12\x1d\n" +
 	"\n" +
 	"usage_only\x18= \x01(\bR\tusageOnly\x12%\n" +

@@ -57,6 +57,7 @@ func (m *Request) CloneVT() *Request {
 	r.SkipsChangedKeys = m.SkipsChangedKeys
 	r.KeepsLaterWrites = m.KeepsLaterWrites
 	r.DescribesLeader = m.DescribesLeader
+	r.RequiresVersionAt = m.RequiresVersionAt
 	r.KeysOnly = m.KeysOnly
 	r.UsageOnly = m.UsageOnly
 	r.WithChecksums = m.WithChecksums
@@ -874,6 +875,18 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe8
+	}
+	if m.RequiresVersionAt {
+		i--
+		if m.RequiresVersionAt {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.KeysOnly {
 		i--
@@ -2534,6 +2547,9 @@ func (m *Request) SizeVT() (n int) {
 	if m.KeysOnly {
 		n += 3
 	}
+	if m.RequiresVersionAt {
+		n += 3
+	}
 	if m.UsageOnly {
 		n += 3
 	}
@@ -3801,6 +3817,26 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.KeysOnly = bool(v != 0)
+		case 53:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiresVersionAt", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RequiresVersionAt = bool(v != 0)
 		case 61:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UsageOnly", wireType)
@@ -8048,6 +8084,26 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.KeysOnly = bool(v != 0)
+		case 53:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiresVersionAt", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RequiresVersionAt = bool(v != 0)
 		case 61:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UsageOnly", wireType)

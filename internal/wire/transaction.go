@@ -2,6 +2,7 @@ package wire
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 
 	"github.com/driftproof/driftproof/internal/base/keyspace"
@@ -180,4 +181,10 @@ func (p *ReplicaProgress) GetCompleteUntil() uint64 {
 		return p.LockedAt - 1
 	}
 	return p.GetAppliedTimestamp()
+}
+
+// ComputeOffset returns a random logical offset for the attempt's timestamps. Without one, shards with equal clocks would often issue the same (X3).
+func (a *Attempt) ComputeOffset() uint64 {
+	const offsetCount = 4096
+	return uint64(binary.BigEndian.Uint16(a.Id[2:]) % offsetCount)
 }

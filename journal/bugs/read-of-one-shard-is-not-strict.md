@@ -10,12 +10,14 @@ Found by an independent model, for multi-gets in 16 of 16 rounds and for scans i
 | --- | --- |
 | Take a new timestamp after the wait | A later lock is then below it, so a busy range starves the read |
 | Read just below the next lock | The same anomaly, with a put above that lock |
-| Push the transaction above the read | Needs a further round to the primary shard, and another commit protocol |
-| Queue the read for the locks, and take the timestamp when it is granted | Chosen for scans and counts. The read waits only for held locks, and only prepares wait for it. A prepare yields once, so readers cannot starve it |
+| Queue the read for the locks, and take the timestamp when it is granted | Built in "Order reads, repeats and expiries correctly beside locks", and removed. Prepares in the range had to wait, so one polling scan beside a slow lock cut other transactions from 229 commits to 12, as an independent model showed |
+| Commit the transaction above the scan | Chosen for scans and counts. The admission follows all prepares, and reports the last scan that has met a lock. If that is at or above the commit timestamp, a second round admits a higher one. A later scan has every put that the transaction can depend on |
 | Run the existing check of T13 | Chosen for multi-gets, whose keys' span could include unrelated locks. The timestamp read says whether the tenant has write locks |
 
 A count now lets its only shard choose the timestamp, as a scan does, which also saves a round trip. `model/locked_read.pml` checks both rules, and finds the anomaly without either.
 
-**Test.** `TestCurrentReadOfOneShardShowsNoTransactionWithoutAnEarlierPut`.
+The model has one shard. Beside reads of the transaction's other shards, a scan is still not strictly serializable, which only a multi-get promises.
 
-**Cost.** Beside transactions across shards, a multi-get of one shard takes a further round trip, and a current scan delays the prepares in its range until the held locks there are resolved.
+**Tests.** `TestCurrentReadOfOneShardShowsNoTransactionWithoutAnEarlierPut` and `TestWaitingScanDelaysNoTransaction`.
+
+**Cost.** Beside transactions across shards, a multi-get of one shard takes a further round trip. A transaction asks for one admission that it could skip when that shard had the highest timestamp, and takes a second round after a scan.

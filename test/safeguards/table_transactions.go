@@ -155,8 +155,8 @@ var transactionSafeguards = []safeguard{
 		edits: []edit{replace("SelectRecords(records,", "SelectRecords(records[:0],")},
 	},
 	{
-		name: "T14-scan-awaits-locks", guard: inSimulation("TestCurrentReadOfOneShardShowsNoTransactionWithoutAnEarlierPut/scan"), expected: `omitted an earlier put`,
-		edits: []edit{replace("isCurrentScan(request)", "false")},
+		name: "T14-commit-above-scans", guard: inSimulation("TestCurrentReadOfOneShardShowsNoTransactionWithoutAnEarlierPut/scan"), expected: `omitted an earlier put`,
+		edits: []edit{replace("err == nil", "false")},
 	},
 	{
 		name: "T14-multi-get-check", guard: inSimulation("TestCurrentReadOfOneShardShowsNoTransactionWithoutAnEarlierPut/multi-get"), expected: `omitted an earlier put`,

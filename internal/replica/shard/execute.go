@@ -199,6 +199,9 @@ func (read Read) fetchScanPage(reader *mvcc.Reader) (response *wire.Response, er
 func isExpiringValue(item *wire.Item) bool { return item.ExpiresAt != 0 && !item.Deleted }
 
 func (read Read) describeVersion(version mvcc.Version) *wire.Response {
+	if read.Call.Request.RequiresVersionAt && (version.Deleted || version.Timestamp != read.Timestamp) {
+		return wire.Refusef(wire.Code_CODE_BELOW_WATERMARK, "shard %d no longer has the key's value of timestamp %d", read.view.Shard, read.Timestamp)
+	}
 	response := &wire.Response{Timestamp: uint64(read.Timestamp)}
 	if version.Deleted {
 		response.Code, response.Message = wire.Code_CODE_KEY_NOT_FOUND, "the key has no value at timestamp "+read.Timestamp.String()

@@ -132,6 +132,9 @@ func (read Read) isRefused() bool {
 	if read.Call.Request.Operation == wire.Operation_OPERATION_CHECKSUM && uint64(read.Timestamp) < read.view.checksumFloor.Load() {
 		return true
 	}
+	if request := read.Call.Request; request.RequiresVersionAt && request.Operation == wire.Operation_OPERATION_GET {
+		return false
+	}
 	watermark := read.view.watermark.Load()
 	return read.getOldestTimestamp() < watermark && !read.isHeld(hlc.Timestamp(watermark), read.view.getHolds())
 }

@@ -15,7 +15,7 @@ import (
 // lockTable indexes a leader's transaction records, from their proposal until their resolution is applied.
 // A call that waits for a lock claims its keys too, so that later calls queue behind it.
 type lockTable struct {
-	// held is in log order. claims has the scans, and then the others in the order of arrival.
+	// held is in log order, and claims in the order of arrival.
 	held, claims []*lock
 	// These index both: all of their keys, their written keys, their ranges, and the claims of fences.
 	byKey          map[heldKey][]keyLock
@@ -32,14 +32,12 @@ type lockTable struct {
 type lock struct {
 	*wire.TransactionRecord
 	// call is nil unless this is a claim. A fence claims its whole tenant.
-	call                       *Call
-	isFence, isPrepare, isScan bool
+	call               *Call
+	isFence, isPrepare bool
 	// A claim waits for the held locks, and for the claims with a lower position unless passesClaims is set. blocker is one of those.
 	position     uint64
 	passesClaims bool
 	blocker      *lock
-	// Only a prepare waits for scans (T14). Once it has, it ignores those above lastScanPosition, so that they cannot starve it.
-	lastScanPosition uint64
 	// isStalled is set on a record whose primary shard has not answered, and on the claims that wait for one. Those block no other claim.
 	isStalled bool
 	// writeNodes and rangeNodes are the lock's entries in the table's indexes.
@@ -86,11 +84,7 @@ func (t *lockTable) addRecord(record *wire.TransactionRecord, recoverAt time.Dur
 }
 
 func (t *lockTable) addClaim(claim *lock) {
-	index := len(t.claims)
-	if claim.isScan {
-		index = 0
-	}
-	t.claims, t.lastPosition = slices.Insert(t.claims, index, claim), claim.position
+	t.claims, t.lastPosition = append(t.claims, claim), claim.position
 	t.addToIndex(claim)
 }
 
@@ -187,8 +181,6 @@ func (l *lock) isBehind(other *lock) bool {
 	// safeguard: X2-stalled-claim
 	case l.passesClaims || other.isStalled:
 		return false
-	case other.isScan:
-		return l.isPrepare && (l.lastScanPosition == 0 || other.position <= l.lastScanPosition)
 	}
 	return other.position < l.position
 }
@@ -198,9 +190,7 @@ func (t *lockTable) updateBlocker(claim *lock) bool {
 	if claim.blocker = t.findBlocker(claim); claim.blocker == nil {
 		return false
 	}
-	if claim.isStalled = claim.blocker.isStalled; claim.blocker.isScan && claim.lastScanPosition == 0 {
-		claim.lastScanPosition = t.lastPosition
-	}
+	claim.isStalled = claim.blocker.isStalled
 	return true
 }
 

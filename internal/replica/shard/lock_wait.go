@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/base/hlc"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -18,6 +19,8 @@ type transactionState struct {
 	lockedReads    []Read
 	attempts       attemptTable
 	usedTimestamps usedTimestamps
+	// scannedUntil is the timestamp of the last current scan that has met a lock (T14).
+	scannedUntil hlc.Timestamp
 }
 
 func (s *transactionState) hasTransactions() bool {
@@ -49,8 +52,6 @@ func (r *Replica) makeClaim(call *Call) *lock {
 	case request.Operation == wire.Operation_OPERATION_PREPARE:
 		claim.isPrepare = true
 		steps, claim.Ranges = r.selectPart(call)
-	case isCurrentScan(request):
-		claim.isScan, claim.passesClaims, claim.Ranges = true, true, []*wire.KeyRange{{Start: request.Key, End: request.EndKey}}
 	case !request.IsWrite() || (call.expiries != nil && !call.expiries.awaitsLock):
 		return nil
 	case len(steps)+len(request.Ranges) == 0:

@@ -109,13 +109,12 @@ func (r *Replica) admitRead(call *Call) {
 		r.admitPoll(call)
 		return
 	}
-	// safeguard: T14-scan-awaits-locks
-	if isCurrentScan(request) && r.awaitLocks(call) {
-		return
-	}
 	timestamp, ok := l.acquireReadTimestamp(call)
 	if !ok {
 		return
+	}
+	if request.Operation == wire.Operation_OPERATION_SCAN && request.At == 0 && l.locks.blocksRead(r.newRead(call, timestamp)) {
+		l.scannedUntil = timestamp
 	}
 	call.hasMetLocks = request.Operation == wire.Operation_OPERATION_READ_TIMESTAMP && l.locks.hasWriteLocks(call.tenant())
 	r.updateWriteHold(call)
@@ -138,19 +137,6 @@ func (l *leadership) acquireReadTimestamp(call *Call) (hlc.Timestamp, bool) {
 	}
 	// safeguard: T3-read-raises-high-water
 	return timestamp, l.stamper.acquire(call, given, timestamp)
-}
-
-func isCurrentScan(request *wire.Request) bool {
-	return request.Operation == wire.Operation_OPERATION_SCAN && request.At == 0
-}
-
-// evaluateWaitingScan takes the timestamp before the next lock does, and reads once p is applied (T14).
-func (r *Replica) evaluateWaitingScan(call *Call, p *proposal) {
-	if l := r.leader; !call.isGranted { // A split has replaced the lock table.
-		l.admissible = append(l.admissible, call)
-	} else if timestamp, ok := l.acquireReadTimestamp(call); ok {
-		p.reads = append(p.reads, r.newRead(call, timestamp))
-	}
 }
 
 // newRead fixes the view with the timestamp, so a split or merge that follows invalidates the read.

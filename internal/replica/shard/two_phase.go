@@ -86,15 +86,19 @@ func (r *Replica) proposeRecord(p *proposal, record *wire.TransactionRecord) {
 }
 
 // evaluateAdmission needs no entry, because every successor starts above the high-water mark (T2, T4).
-func (r *Replica) evaluateAdmission(call *Call) {
+// Without a lease it takes one anyway, since a successor may have served a later scan (T14).
+func (r *Replica) evaluateAdmission(call *Call, p *proposal) {
 	l, request := r.leader, call.Request
+	response := &wire.Response{Route: r.makeRoute(), Timestamp: uint64(l.scannedUntil)}
 	// safeguard: X3-admission
 	switch timestamp := hlc.Timestamp(call.Request.After); {
 	case !l.stamper.acquire(call, timestamp, timestamp):
-	case l.reserveCommitTimestamp(request.Attempt.GetId(), request.After):
-		call.Finish(&wire.Response{Route: r.makeRoute()})
-	default:
+	case !l.reserveCommitTimestamp(request.Attempt.GetId(), request.After):
 		call.Finish(&wire.Response{Code: wire.Code_CODE_LOCKED})
+	case l.HasLease():
+		call.Finish(response)
+	default:
+		p.addResult(call, response)
 	}
 }
 

@@ -1,19 +1,14 @@
 package shard
 
 import (
-	"encoding/binary"
 	"slices"
 
 	"github.com/driftproof/driftproof/internal/base/hlc"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-const (
-	// maxUsedTimestamps bounds the memory beside a stuck lock. It covers the writes of a saturated shard within the skew bound.
-	maxUsedTimestamps = 1 << 15
-	// lockOffsetMask bounds the logical offset of a lock's timestamp. Without one, shards with equal clocks would often issue the same.
-	lockOffsetMask = 1<<12 - 1
-)
+// maxUsedTimestamps bounds the memory beside a stuck lock. It covers the writes of a saturated shard within the skew bound.
+const maxUsedTimestamps = 1 << 15
 
 // usedTimestamps has the timestamps of a leader's writes that a commit timestamp could still equal (X3).
 type usedTimestamps struct {
@@ -22,12 +17,12 @@ type usedTimestamps struct {
 	unknownUntil hlc.Timestamp
 }
 
-// computeLockOffset returns 0 unless request is a prepare. An attempt's ID is random.
+// computeLockOffset returns 0 unless request is a prepare.
 func computeLockOffset(request *wire.Request) hlc.Timestamp {
 	if request.Operation != wire.Operation_OPERATION_PREPARE {
 		return 0
 	}
-	return hlc.Timestamp(binary.BigEndian.Uint16(request.Attempt.Id[2:]) & lockOffsetMask)
+	return hlc.Timestamp(request.Attempt.ComputeOffset())
 }
 
 // recordTimestamp reports whether timestamp was unused. No commit timestamp is below the oldest lock.

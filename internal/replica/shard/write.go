@@ -91,9 +91,6 @@ func (r *Replica) evaluate(call *Call, p *proposal, spaceCode wire.Code) error {
 	case isDescriptorChange(request.Operation):
 		r.evaluateDescriptorChange(call, p)
 		return nil
-	case isCurrentScan(request):
-		r.evaluateWaitingScan(call, p)
-		return nil
 	case isReplicaRead(request):
 		// The entry's timestamp lets followers answer the next read at this timestamp.
 		if at := hlc.Timestamp(request.At); l.stamper.acquire(call, at, at) {
@@ -104,7 +101,7 @@ func (r *Replica) evaluate(call *Call, p *proposal, spaceCode wire.Code) error {
 		r.beginAttempt(call)
 		return nil
 	case request.Operation == wire.Operation_OPERATION_ADMIT:
-		r.evaluateAdmission(call)
+		r.evaluateAdmission(call, p)
 		return nil
 	case request.Operation == wire.Operation_OPERATION_GET_DECISION:
 		l.answerDecision(call, p)

@@ -29,7 +29,9 @@ type participant struct {
 	hasWrites bool
 	// isPrimary is set in the primary key's shard, where the decision also admits and resolves.
 	isPrimary bool
-	response  *wire.Response
+	// isLast is set if the prepare was sent after all others had succeeded.
+	isLast   bool
+	response *wire.Response
 }
 
 func (a *attempt) tenant() keyspace.TenantID { return keyspace.TenantID(a.request.TenantId) }
@@ -69,6 +71,9 @@ func (a *attempt) prepareAll(ctx context.Context) (refusal *wire.Response) {
 			break
 		}
 		results[remainingCount-1], refusals[remainingCount-1] = a.prepareSpan(ctx, &spans[remainingCount-1], false, remainingCount < len(spans))
+		if count := len(results[0]); count > 0 {
+			results[0][count-1].isLast = true
+		}
 	}
 	refusal = slices.MaxFunc(refusals, func(a, b *wire.Response) int { return cmp.Compare(rankRefusal(a), rankRefusal(b)) })
 	// safeguard: X2-reads-before-conditions
@@ -145,10 +150,10 @@ func (a *attempt) prepareSpan(ctx context.Context, span *keyspace.Span, isOutOfO
 	return participants, nil
 }
 
-// listOtherKeys returns the keys of the participants outside the primary key's shard that matches selects.
-func (a *attempt) listOtherKeys(matches func(participant) bool) (ranges []*wire.KeyRange) {
+// listKeys returns the keys of the participants that matches selects.
+func (a *attempt) listKeys(matches func(participant) bool) (ranges []*wire.KeyRange) {
 	for _, prepared := range a.participants {
-		if !prepared.isPrimary && matches(prepared) {
+		if matches(prepared) {
 			ranges = append(ranges, prepared.keys)
 		}
 	}
@@ -156,13 +161,26 @@ func (a *attempt) listOtherKeys(matches func(participant) bool) (ranges []*wire.
 }
 
 // admitAll returns nil once no participant can stamp a write at or below the commit timestamp, and none has used it.
+// It raises that timestamp above the scans that met a lock while the attempt was still preparing other shards (T14).
 func (a *attempt) admitAll(ctx context.Context) (refusal *wire.Response) {
-	ranges := a.listOtherKeys(func(prepared participant) bool { return prepared.response.Timestamp != a.commitTimestamp })
-	request := &wire.Request{Operation: wire.Operation_OPERATION_ADMIT, After: a.commitTimestamp, Attempt: &wire.Attempt{Id: a.request.Attempt.Id}}
-	if err := a.visitRanges(ctx, a.tenant(), ranges, request); err != nil {
+	scannedUntil, err := a.admitPart(ctx, func(prepared participant) bool {
+		return (prepared.hasWrites && !prepared.isLast) || (!prepared.isPrimary && prepared.response.Timestamp != a.commitTimestamp)
+	})
+	// safeguard: T14-commit-above-scans
+	if err == nil && scannedUntil >= a.commitTimestamp {
+		a.commitTimestamp = scannedUntil + 1 + a.request.Attempt.ComputeOffset()
+		_, err = a.admitPart(ctx, func(prepared participant) bool { return !prepared.isPrimary })
+	}
+	if err != nil {
 		return wire.ErrorResponse(err)
 	}
 	return nil
+}
+
+// admitPart sends the commit timestamp to the participants that matches selects, and returns the highest of their scans' timestamps.
+func (a *attempt) admitPart(ctx context.Context, matches func(participant) bool) (scannedUntil uint64, err error) {
+	request := &wire.Request{Operation: wire.Operation_OPERATION_ADMIT, After: a.commitTimestamp, Attempt: &wire.Attempt{Id: a.request.Attempt.Id}}
+	return a.visitRanges(ctx, a.tenant(), a.listKeys(matches), request)
 }
 
 // decide sends the only decision of the attempt, so any refusal but CODE_OUTCOME_UNKNOWN is an abort.
@@ -178,7 +196,7 @@ func (a *attempt) decide(ctx context.Context, verdict *wire.Attempt, ranges []*w
 }
 
 func (a *attempt) commit(ctx context.Context) *wire.Response {
-	writtenKeys := a.listOtherKeys(func(prepared participant) bool { return prepared.hasWrites })
+	writtenKeys := a.listKeys(func(prepared participant) bool { return prepared.hasWrites && !prepared.isPrimary })
 	response := a.decide(ctx, &wire.Attempt{CommitTimestamp: a.commitTimestamp}, writtenKeys, a.commitTimestamp)
 	switch {
 	// safeguard: X5-unknown-decision
@@ -213,7 +231,7 @@ func (a *attempt) abort(ctx context.Context, refusal *wire.Response) *wire.Respo
 func (a *attempt) startResolution(ctx context.Context, commitTimestamp uint64, hasDecision bool) {
 	record := (&wire.TransactionRecord{
 		TenantId: a.request.TenantId, AttemptId: a.request.Attempt.Id, PrimaryKey: a.request.Key,
-		Ranges: a.listOtherKeys(func(participant) bool { return true }), CommitTimestamp: commitTimestamp,
+		Ranges: a.listKeys(func(prepared participant) bool { return !prepared.isPrimary }), CommitTimestamp: commitTimestamp,
 	}).CloneVT() // It outlives the request's memory.
 	a.Tasks.Go(func() {
 		if a.resolveLocks(ctx, record, record.Ranges, commitTimestamp) == nil && hasDecision {

@@ -3,6 +3,7 @@
 //  1. Begin. That leader notes the attempt in memory. No other leadership can commit it (X5).
 //  2. Prepare. Each shard validates its keys and ranges, and logs locks on them at a new timestamp (X2).
 //  3. Admit. The highest of those is the commit timestamp. Each shard with a lower one raises its high-water mark to it, unless it has used it (X3).
+//     The timestamp rises once more if a shard reports a scan at or above it (T14).
 //  4. Decide. The primary key's leader logs the decision, with its own versions and the retry record. The client gets its answer.
 //  5. Resolve. The other shards log their versions and release their locks. Then the decision is removed.
 //

@@ -3,6 +3,7 @@ package transaction
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/base/task"
@@ -39,20 +40,23 @@ func newPrimaryRequest(operation wire.Operation, record *wire.TransactionRecord)
 
 // resolveLocks returns nil once no shard of ranges has a lock of record's attempt.
 func (c *Coordinator) resolveLocks(ctx context.Context, record *wire.TransactionRecord, ranges []*wire.KeyRange, commitTimestamp uint64) error {
-	return c.visitRanges(ctx, record.Tenant(), ranges, &wire.Request{
+	_, err := c.visitRanges(ctx, record.Tenant(), ranges, &wire.Request{
 		Operation: wire.Operation_OPERATION_RESOLVE, After: commitTimestamp, Attempt: &wire.Attempt{Id: record.AttemptId, CommitTimestamp: commitTimestamp},
 	})
+	return err
 }
 
 func (c *Coordinator) removeDecision(ctx context.Context, record *wire.TransactionRecord) {
 	c.Router.Do(ctx, newPrimaryRequest(wire.Operation_OPERATION_REMOVE_DECISION, record))
 }
 
-// visitRanges sends request to every shard of ranges, in parallel.
-func (c *Coordinator) visitRanges(ctx context.Context, tenant keyspace.TenantID, ranges []*wire.KeyRange, request *wire.Request) error {
-	failures := make([]error, len(ranges))
+// visitRanges sends request to every shard of ranges, in parallel, and returns the highest timestamp of their responses.
+func (c *Coordinator) visitRanges(ctx context.Context, tenant keyspace.TenantID, ranges []*wire.KeyRange, request *wire.Request) (highest uint64, err error) {
+	failures, timestamps := make([]error, len(ranges)), make([]uint64, len(ranges))
 	task.RunParallel(c.Runtime, len(ranges), len(ranges), func(index int) {
-		failures[index] = c.Router.VisitShards(ctx, ranges[index].Span(tenant), request, func(*wire.Response) {})
+		failures[index] = c.Router.VisitShards(ctx, ranges[index].Span(tenant), request, func(response *wire.Response) {
+			timestamps[index] = max(timestamps[index], response.Timestamp)
+		})
 	})
-	return errors.Join(failures...)
+	return slices.Max(append(timestamps, 0)), errors.Join(failures...)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/base/hlc"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/kvclient"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -191,13 +192,21 @@ func TestIdempotencyKeyOutlastsARebuildForTheRetention(t *testing.T) {
 			require.NoError(c, response.Err())
 			return response.Timestamp
 		}
-		first := repeatPut()
+		repeatAddition := func() kvclient.TransactionResult {
+			result, err := f.client.clone().openTenant(f.tenant).Transact(t.Context(), &kvclient.Transaction{
+				Items: []kvclient.TransactionItem{makeAddition("unrecorded", 7, nil)}, IdempotencyKey: "addition",
+			})
+			require.NoError(c, err)
+			return result
+		}
+		firstSum, first := repeatAddition(), repeatPut()
 		require.NoError(c, f.client.Do(&wire.Request{Operation: wire.Operation_OPERATION_DELETE, TenantId: uint64(f.tenant.ID), Key: []byte("unrecorded")}).Err())
 		c.Sleep(time.Second)
 		f.killAndRebuild(f.leader, f.lagging)
 		c.Sleep(15 * time.Second)
 		f.client.MustSplit(f.tenant.ID, "second")
 		require.Equal(c, first, repeatPut(), "a repeat applied again after a rebuild")
+		require.Equal(c, firstSum, repeatAddition())
 		c.Sleep(config.Retention + 10*time.Second)
 		require.Greater(c, repeatPut(), first, "the idempotency key outlasted the retention")
 		require.NoError(c, f.client.Do(&wire.Request{Operation: wire.Operation_OPERATION_DELETE, TenantId: uint64(f.tenant.ID), Key: []byte("unrecorded")}).Err())

@@ -14,12 +14,19 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// The transaction commits at the timestamp of its lock on "a", which is below that of a put that was acknowledged before it.
+// swapLeaders gives the fast clock to the shard of "z".
+func (f *twoPhaseFixture) swapLeaders() {
+	f.client.MustLead(f.tenant.ID, "a", f.Nodes[1])
+	f.client.MustLead(f.tenant.ID, "z", f.Nodes[0])
+	f.Sleep(2 * time.Second)
+}
+
+// The transaction locks "z" at the highest timestamp of its shards, and gets the lock on "a" only after a put of "y".
 func TestCurrentReadOfOneShardShowsNoTransactionWithoutAnEarlierPut(t *testing.T) {
-	ctx, end := context.Background(), []byte("c")
+	ctx, start := context.Background(), []byte("y")
 	for name, countKeys := range map[string]func(*kvclient.Tenant) (int, error){
 		"multi-get": func(tenant *kvclient.Tenant) (count int, err error) {
-			results, err := tenant.MultiGet(ctx, [][]byte{[]byte("a"), []byte("b")}, kvclient.ReadOptions{})
+			results, err := tenant.MultiGet(ctx, [][]byte{[]byte("y"), []byte("z")}, kvclient.ReadOptions{})
 			for _, result := range results {
 				if result.Found {
 					count++
@@ -28,28 +35,31 @@ func TestCurrentReadOfOneShardShowsNoTransactionWithoutAnEarlierPut(t *testing.T
 			return count, err
 		},
 		"scan": func(tenant *kvclient.Tenant) (int, error) {
-			page, err := tenant.ScanPage(ctx, kvclient.ScanQuery{End: end}, kvclient.ReadOptions{})
+			page, err := tenant.ScanPage(ctx, kvclient.ScanQuery{Start: start}, kvclient.ReadOptions{})
 			return len(page.Items), err
 		},
 		"count": func(tenant *kvclient.Tenant) (int, error) {
-			count, err := tenant.CountPage(ctx, kvclient.CountQuery{End: end}, kvclient.ReadOptions{})
+			count, err := tenant.CountPage(ctx, kvclient.CountQuery{Start: start}, kvclient.ReadOptions{})
 			return int(count.KeyCount), err
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runTwoPhase(t, twoPhaseConfig, func(f *twoPhaseFixture) {
+				f.swapLeaders()
 				a := f.beginAttempt()
 				a.prepare(makePutStep("a"))
+				waitForCommit := f.start(func() {
+					_, err := f.transact(kvclient.Transaction{Items: makePuts("a", "z")})
+					require.NoError(f, err)
+				})
 				wait := f.start(func() {
 					count, err := countKeys(f.openTenant())
 					require.NoError(f, err)
-					require.Equal(f, 2, count, "a read showed a transaction, and omitted an earlier put")
+					require.Contains(f, []int{0, 2}, count, "a read showed a transaction, and omitted an earlier put")
 				})
-				written := f.put("b")
-				a.prepare(makePutStep("z"))
-				a.admit("z")
-				a.mustCommit()
-				require.Less(f, a.commit, uint64(written))
+				f.put("y")
+				a.resolve("a", 0)
+				waitForCommit()
 				wait()
 			})
 		})
@@ -174,9 +184,7 @@ func TestCurrentReadDoesNotMoveBelowARetryRecord(t *testing.T) {
 
 func TestRepeatedFailureIsAboveTheWriteThatCausedIt(t *testing.T) {
 	runTwoPhase(t, twoPhaseConfig, func(f *twoPhaseFixture) {
-		f.client.MustLead(f.tenant.ID, "a", f.Nodes[1])
-		f.client.MustLead(f.tenant.ID, "z", f.Nodes[0])
-		f.Sleep(2 * time.Second)
+		f.swapLeaders()
 		cause, transaction := f.put("z"), &kvclient.Transaction{Items: makePuts("a", "z"), IdempotencyKey: "shipment"}
 		transaction.Items[1].IfAbsent = true
 		for range 2 {

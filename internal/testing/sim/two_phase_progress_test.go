@@ -195,3 +195,37 @@ func TestStuckLockStopsNoCleanupOfOtherKeys(t *testing.T) {
 		require.Greater(knownissue.ExpectFailure(t), watermark, a.commit)
 	})
 }
+
+// timeBesideSlowLock returns how long write takes while waiter is blocked by the lock on "z" of a running attempt.
+func (f *twoPhaseFixture) timeBesideSlowLock(waiter func() error, write kvclient.Transaction) time.Duration {
+	a := f.prepareBoth()
+	wait := f.start(func() { require.NoError(f, waiter()) })
+	f.Go(func() {
+		f.Sleep(2 * time.Second)
+		a.resolve("z", 0)
+		a.resolve("a", 0)
+	})
+	startedAt := f.now
+	_, err := f.transact(write)
+	require.NoError(f, err)
+	defer wait()
+	return f.now - startedAt
+}
+
+func TestWaitingScanDelaysNoTransaction(t *testing.T) {
+	runTwoPhase(t, twoPhaseConfig, func(f *twoPhaseFixture) {
+		require.Less(f, f.timeBesideSlowLock(func() error {
+			_, err := f.openTenant().ScanPage(context.Background(), kvclient.ScanQuery{Start: []byte("x")}, kvclient.ReadOptions{})
+			return err
+		}, kvclient.Transaction{Items: makePuts("b", "y")}), time.Second, "a scan delayed a transaction on other keys")
+	})
+}
+
+func TestSlowLockBlocksNoOtherKeyOfAWaitingTransaction(t *testing.T) {
+	runTwoPhase(t, twoPhaseConfig, func(f *twoPhaseFixture) {
+		require.Less(knownissue.ExpectFailure(t), f.timeBesideSlowLock(func() error {
+			_, err := f.transact(kvclient.Transaction{Items: makePuts("y", "z")})
+			return err
+		}, kvclient.Transaction{Items: makePuts("y")}), time.Second)
+	})
+}
