@@ -31,7 +31,11 @@ func (f *fakeCluster) Call(_ context.Context, _ string, request *wire.Request) (
 	if request.Operation == wire.Operation_OPERATION_RESOLVE {
 		f.resolutions = append(f.resolutions, request.Attempt.CommitTimestamp)
 	}
-	return &wire.Response{Timestamp: 10 * request.ShardId, Route: f.routes[request.ShardId-firstShardID]}, nil
+	response := &wire.Response{Route: f.routes[request.ShardId-firstShardID]}
+	if request.Operation == wire.Operation_OPERATION_PREPARE {
+		response.Timestamp = 10 * request.ShardId
+	}
+	return response, nil
 }
 
 // execute returns after all resolutions. The primary key's shard answers the decision with decisionCode.
