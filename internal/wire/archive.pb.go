@@ -294,7 +294,7 @@ func (x *Generation) GetRunningNs() int64 {
 	return 0
 }
 
-// Manifest is the result of one round of uploads.
+// Manifest is the result of one round of uploads, or of a part of one.
 type Manifest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Counts from 1.
@@ -302,7 +302,8 @@ type Manifest struct {
 	ClusterId string `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// The SHA-256 of the previous manifest's object.
 	PreviousSha256 []byte `protobuf:"bytes,3,opt,name=previous_sha256,json=previousSha256,proto3" json:"previous_sha256,omitempty"`
-	// changes has every version in (since, until]. since is the previous manifest's until, or 0 after a gap.
+	// since is the previous manifest's until, or 0 after a gap. until is the lowest timestamp of positions.
+	// changes has every version between the previous manifest's positions and these.
 	Since   uint64     `protobuf:"fixed64,4,opt,name=since,proto3" json:"since,omitempty"`
 	Until   uint64     `protobuf:"fixed64,5,opt,name=until,proto3" json:"until,omitempty"`
 	Changes []*Section `protobuf:"bytes,6,rep,name=changes,proto3" json:"changes,omitempty"`
@@ -310,14 +311,17 @@ type Manifest struct {
 	Full []*Section `protobuf:"bytes,7,rep,name=full,proto3" json:"full,omitempty"`
 	// The generations that have not been pruned, oldest first. Only the last can be incomplete.
 	Generations []*Generation `protobuf:"bytes,8,rep,name=generations,proto3" json:"generations,omitempty"`
-	// At or above the CatalogRoot.last_tenant_id at until.
+	// At or above the CatalogRoot.last_tenant_id at every position.
 	LastTenantId uint64 `protobuf:"varint,9,opt,name=last_tenant_id,json=lastTenantId,proto3" json:"last_tenant_id,omitempty"`
-	// The remaining fields let another controller continue. All positions are at until.
+	// In key order. All are at until, unless round_until is set.
 	Positions []*SpanPosition `protobuf:"bytes,10,rep,name=positions,proto3" json:"positions,omitempty"`
 	// The spans that the last generation's full backup lacks, without evidence.
 	MissingSpans []*SpanPosition `protobuf:"bytes,11,rep,name=missing_spans,json=missingSpans,proto3" json:"missing_spans,omitempty"`
 	// That of BackupSettings.
-	KeepNs        int64 `protobuf:"varint,12,opt,name=keep_ns,json=keepNs,proto3" json:"keep_ns,omitempty"`
+	KeepNs int64 `protobuf:"varint,12,opt,name=keep_ns,json=keepNs,proto3" json:"keep_ns,omitempty"`
+	// Set only in a partial manifest, whose round has not brought all positions to this timestamp. It needs cluster version 5.
+	// No generation begins or becomes complete in such a manifest.
+	RoundUntil    uint64 `protobuf:"fixed64,13,opt,name=round_until,json=roundUntil,proto3" json:"round_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -436,6 +440,13 @@ func (x *Manifest) GetKeepNs() int64 {
 	return 0
 }
 
+func (x *Manifest) GetRoundUntil() uint64 {
+	if x != nil {
+		return x.RoundUntil
+	}
+	return 0
+}
+
 var File_internal_wire_archive_proto protoreflect.FileDescriptor
 
 const file_internal_wire_archive_proto_rawDesc = "" +
@@ -468,7 +479,7 @@ const file_internal_wire_archive_proto_rawDesc = "" +
 	"full_bytes\x18\x06 \x01(\x04R\tfullBytes\x12!\n" +
 	"\fchange_bytes\x18\a \x01(\x04R\vchangeBytes\x12\x1d\n" +
 	"\n" +
-	"running_ns\x18\b \x01(\x03R\trunningNs\"\x9a\x04\n" +
+	"running_ns\x18\b \x01(\x03R\trunningNs\"\xbb\x04\n" +
 	"\bManifest\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1d\n" +
 	"\n" +
@@ -483,7 +494,9 @@ const file_internal_wire_archive_proto_rawDesc = "" +
 	"\tpositions\x18\n" +
 	" \x03(\v2$.driftproof.internal.v1.SpanPositionR\tpositions\x12I\n" +
 	"\rmissing_spans\x18\v \x03(\v2$.driftproof.internal.v1.SpanPositionR\fmissingSpans\x12\x17\n" +
-	"\akeep_ns\x18\f \x01(\x03R\x06keepNsB0Z.github.com/driftproof/driftproof/internal/wireb\x06proto3"
+	"\akeep_ns\x18\f \x01(\x03R\x06keepNs\x12\x1f\n" +
+	"\vround_until\x18\r \x01(\x06R\n" +
+	"roundUntilB0Z.github.com/driftproof/driftproof/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_archive_proto_rawDescOnce sync.Once

@@ -119,6 +119,7 @@ func (m *Manifest) CloneVT() *Manifest {
 	r.Until = m.Until
 	r.LastTenantId = m.LastTenantId
 	r.KeepNs = m.KeepNs
+	r.RoundUntil = m.RoundUntil
 	if rhs := m.PreviousSha256; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -414,6 +415,12 @@ func (m *Manifest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RoundUntil != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RoundUntil))
+		i--
+		dAtA[i] = 0x69
+	}
 	if m.KeepNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeepNs))
 		i--
@@ -670,6 +677,9 @@ func (m *Manifest) SizeVT() (n int) {
 	}
 	if m.KeepNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.KeepNs))
+	}
+	if m.RoundUntil != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1609,6 +1619,16 @@ func (m *Manifest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 13:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RoundUntil", wireType)
+			}
+			m.RoundUntil = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RoundUntil = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2555,6 +2575,16 @@ func (m *Manifest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 13:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RoundUntil", wireType)
+			}
+			m.RoundUntil = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RoundUntil = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

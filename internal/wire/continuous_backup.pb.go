@@ -206,14 +206,14 @@ type BackupRecord struct {
 	IsRunning bool            `protobuf:"varint,2,opt,name=is_running,json=isRunning,proto3" json:"is_running,omitempty"`
 	Settings  *BackupSettings `protobuf:"bytes,3,opt,name=settings,proto3" json:"settings,omitempty"`
 	StartedAt uint64          `protobuf:"fixed64,4,opt,name=started_at,json=startedAt,proto3" json:"started_at,omitempty"`
-	// The safe point stays at or below hold until max_lag after this CatalogRoot.running_ns.
+	// The safe point stays at or below hold until about max_lag after this CatalogRoot.running_ns.
 	Hold          uint64 `protobuf:"fixed64,5,opt,name=hold,proto3" json:"hold,omitempty"`
 	HoldRunningNs int64  `protobuf:"varint,6,opt,name=hold_running_ns,json=holdRunningNs,proto3" json:"hold_running_ns,omitempty"`
 	// The newest few of the last durable manifest, oldest first.
 	Windows []*BackupWindow `protobuf:"bytes,7,rep,name=windows,proto3" json:"windows,omitempty"`
-	// The highest until of a durable manifest. Only a start lowers it, to what the store has.
+	// The highest timestamp of a round with a durable manifest. Only a start lowers it, to what the store has.
 	FlushedUntil uint64 `protobuf:"fixed64,8,opt,name=flushed_until,json=flushedUntil,proto3" json:"flushed_until,omitempty"`
-	// The until of each manifest that this cluster may continue: the last that it has recorded or been started with,
+	// The timestamp of each round whose manifests this cluster may continue: the last that it has recorded or been started with,
 	// and those of its later rounds. A copy of the cluster has other rounds (P5). Empty before cluster version 5.
 	OwnUntils     []uint64 `protobuf:"fixed64,9,rep,packed,name=own_untils,json=ownUntils,proto3" json:"own_untils,omitempty"`
 	unknownFields protoimpl.UnknownFields

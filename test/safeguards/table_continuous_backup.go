@@ -14,6 +14,14 @@ var continuousBackupSafeguards = []safeguard{
 		edits: []edit{replace(" && len(next.MissingSpans) == 0", "")},
 	},
 	{
+		name: "P1-lowest-position", guard: inSimulation("TestUnavailableShardLeavesOtherTenantsRestorable"), expected: `a tenant is restorable without its shard|the window has passed an unavailable shard`,
+		edits: []edit{replace("min(next.Until, position.Evidence.Timestamp)", "max(next.Until, position.Evidence.Timestamp)")},
+	},
+	{
+		name: "P1-tenant-window", guard: inSimulation("TestUnavailableShardLeavesOtherTenantsRestorable"), expected: `a tenant is restorable without its shard`,
+		edits: []edit{replace("slices.ContainsFunc(spans, position.GetSpan().Overlaps)", "false")},
+	},
+	{
 		name: "P1-history", guard: inSimulation("TestRolledBackClusterStartsANewWindow"), expected: `continues a history that was rolled back`,
 		edits: []edit{replace("s.latest.Positions", "selectPositions(listAllSpans(&wire.Evidence{Timestamp: s.latest.Until}), s.latest.Positions)")},
 	},
@@ -47,7 +55,7 @@ var continuousBackupSafeguards = []safeguard{
 	},
 	{
 		name: "P3-max-lag", guard: inSimulation("TestReleasedHoldLeavesAGapThatIsNotRestorable/max_lag"), expected: `cleanup stops waiting for the backup`,
-		edits: []edit{replace("t.root.RunningNs-record.HoldRunningNs > record.Settings.MaxLagNs", "false")},
+		edits: []edit{replace("t.root.RunningNs-record.HoldRunningNs > timeoutNs", "timeoutNs < 0")},
 	},
 	{
 		name: "P3-low-disk", guard: inSimulation("TestReleasedHoldLeavesAGapThatIsNotRestorable/low_disk"), expected: `cleanup stops waiting for the backup`,

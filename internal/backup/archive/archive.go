@@ -1,6 +1,6 @@
 // Package archive is the format of a continuous backup in an objectstore.Store:
 //
-//	manifests/<999999999999 - number>   one wire.Manifest for each round of uploads, so the newest is listed first
+//	manifests/<999999999999 - number>   one wire.Manifest or several for each round of uploads, so the newest is listed first
 //	data/<number>-<random>              sections, which a manifest with this or a higher number may list
 //
 // Objects never change. A manifest is created on condition that its name is free, after the sections that it lists, and
@@ -31,6 +31,8 @@ var (
 	ErrNoBackup = errors.New("the location holds no continuous backup")
 	// ErrWrongKey means that a manifest was written with another key, or without the given one.
 	ErrWrongKey = errors.New("key_file does not match the backup")
+	// ErrTooLarge means that a manifest cannot be written.
+	ErrTooLarge = errors.New("the round has too many sections")
 	// ErrNotRestorable means that a timestamp is in no window.
 	ErrNotRestorable = errors.New("the timestamp is not restorable")
 )
@@ -40,6 +42,8 @@ type Archive struct {
 	Store objectstore.Store
 	// Key is nil if the objects are not encrypted.
 	Key *Key
+	// PlanBytes, unless it is 0, bounds the sections that a plan keeps in memory, by MeasureSection.
+	PlanBytes int
 	// Retry, unless it is nil, runs each read and listing of the store, and may repeat one that fails.
 	Retry func(ctx context.Context, read func(context.Context) error) error
 }

@@ -38,6 +38,26 @@ type Manifest struct {
 	*wire.Manifest
 	// SHA256 is the PreviousSha256 of its successor.
 	SHA256 []byte
+	// rawBytes is 0 unless the manifest was read.
+	rawBytes int
+}
+
+// GetRoundTimestamp returns the timestamp that the manifest's round uploads to. No position is above it.
+func (m *Manifest) GetRoundTimestamp() uint64 { return max(m.GetUntil(), m.GetRoundUntil()) }
+
+// getReach returns the timestamp up to which the manifests have the versions of spans, or of all keys if spans is nil.
+func (m *Manifest) getReach(spans []keyspace.Span) uint64 {
+	if spans == nil || m.RoundUntil == 0 {
+		return m.Until
+	}
+	reach := m.RoundUntil
+	for _, position := range m.Positions {
+		// safeguard: P1-tenant-window
+		if slices.ContainsFunc(spans, position.GetSpan().Overlaps) {
+			reach = min(reach, position.Evidence.GetTimestamp())
+		}
+	}
+	return max(reach, m.Until)
 }
 
 // MakeManifestName returns the name of the object of manifest number.
@@ -49,7 +69,7 @@ func MakeManifestName(number uint64) string {
 func (a *Archive) WriteManifest(ctx context.Context, manifest *wire.Manifest) (*Manifest, error) {
 	name := MakeManifestName(manifest.Number)
 	if size := manifest.SizeVT(); size > maxManifestBytes/2 {
-		return nil, fmt.Errorf("%s would have %d bytes; the limit is %d", name, size, maxManifestBytes/2)
+		return nil, fmt.Errorf("%s would have %d bytes; the limit is %d: %w", name, size, maxManifestBytes/2, ErrTooLarge)
 	}
 	header := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32([]byte(manifestMagic), formatVersion), a.Key.GetID())
 	data, _ := a.appendBlock(binary.BigEndian.AppendUint32(header, uint32(manifest.SizeVT())), manifest, name)
@@ -92,7 +112,7 @@ func (a *Archive) ReadManifest(ctx context.Context, number uint64) (*Manifest, e
 	if manifest.Number != number || !isWellFormed(manifest) {
 		return nil, describeDamage(name, "has another number, or inconsistent fields")
 	}
-	return &Manifest{Manifest: manifest, SHA256: checksum[:]}, nil
+	return &Manifest{Manifest: manifest, SHA256: checksum[:], rawBytes: int(rawBytes)}, nil
 }
 
 // DescribeWrongKey returns ErrWrongKey for a backup whose key has expectedID.
@@ -113,7 +133,8 @@ func isWellFormed(manifest *wire.Manifest) bool {
 				g.RestorableFrom > g.RestorableUntil || (g.CompleteNumber != 0 && (g.CompleteNumber <= g.FirstNumber || g.RestorableFrom == 0))
 		}) &&
 		!slices.ContainsFunc(slices.Concat(manifest.Full, manifest.Changes), func(s *wire.Section) bool {
-			return min(len(s.FirstKey), len(s.LastKey)) < keyspace.PrefixBytes || !fs.ValidPath(s.ObjectName) || !strings.HasPrefix(s.ObjectName, dataDirectory+"/")
+			return min(len(s.FirstKey), len(s.LastKey)) < keyspace.PrefixBytes || bytes.Compare(s.FirstKey, s.LastKey) > 0 ||
+				!fs.ValidPath(s.ObjectName) || !strings.HasPrefix(s.ObjectName, dataDirectory+"/")
 		}) &&
 		!slices.ContainsFunc(slices.Concat(manifest.Positions, manifest.MissingSpans), func(p *wire.SpanPosition) bool { return len(p.StartKey) < keyspace.PrefixBytes })
 }

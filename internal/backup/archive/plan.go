@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
@@ -15,8 +14,12 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// readConcurrency bounds the manifests or sections that are read at once.
-const readConcurrency = 32
+const (
+	// readConcurrency bounds the manifests or sections that are read at once.
+	readConcurrency = 32
+	// The manifests that are read at once take about Archive.PlanBytes when decoded, but may have minManifestBatchBytes of raw size.
+	decodedBytesPerRawByte, minManifestBatchBytes = 4, 4 << 20
+)
 
 var errNoFullBackup = fmt.Errorf("%w: the first full backup is incomplete", ErrNotRestorable)
 
@@ -44,14 +47,24 @@ type Plan struct {
 	Timestamp hlc.Timestamp
 	// LastTenantID is at or above the sequence number of every tenant ID at Timestamp.
 	LastTenantID uint64
-	// Full has no tombstone and no version above Timestamp. Its sections are in key order, and do not overlap.
-	Full []*wire.Section
-	// Changes are in the order of their manifests. Their key ranges overlap, and they can repeat a version of Full.
-	Changes []*wire.Section
+	// No version of the full backup is above Timestamp.
+	SectionList
+	// last is the newest manifest of the plan, or nil if the plan is not of a continuous backup.
+	last *Manifest
+}
+
+// Covers reports whether the plan has the state of span. That is true of all keys, unless the plan is from PlanSpans.
+func (p *Plan) Covers(span keyspace.Span) bool {
+	return p.last == nil || p.last.getReach([]keyspace.Span{span}) >= uint64(p.Timestamp)
 }
 
 // PlanRestore reads the manifests that timestamp at needs, and verifies that they have no gap. An at of 0 is the newest restorable timestamp.
 func (a *Archive) PlanRestore(ctx context.Context, runtime task.Runtime, at hlc.Timestamp) (*Plan, error) {
+	return a.PlanSpans(ctx, runtime, at, nil)
+}
+
+// PlanSpans is PlanRestore for the keys of spans, unless that is nil. Their window continues while another shard stops that of all keys.
+func (a *Archive) PlanSpans(ctx context.Context, runtime task.Runtime, at hlc.Timestamp, spans []keyspace.Span) (*Plan, error) {
 	latest, damage, err := a.readLatestIntact(ctx)
 	if err != nil {
 		return nil, err
@@ -60,9 +73,17 @@ func (a *Archive) PlanRestore(ctx context.Context, runtime task.Runtime, at hlc.
 		return nil, fmt.Errorf("%w; the newest intact manifest reaches up to %s", damage, FormatTimestamp(hlc.Timestamp(latest.Until)))
 	}
 	for _, generation := range slices.Backward(latest.Generations) {
-		if at := cmp.Or(uint64(at), generation.RestorableUntil); generation.CompleteNumber != 0 && generation.RestorableFrom <= at && at <= generation.RestorableUntil {
-			return a.planGeneration(ctx, runtime, latest, generation, hlc.Timestamp(at))
+		switch {
+		case generation.CompleteNumber == 0 || (at != 0 && uint64(at) < generation.RestorableFrom):
+			continue
+		case uint64(at) <= generation.RestorableUntil && (at != 0 || spans == nil):
+			return a.planGeneration(ctx, runtime, latest, generation, cmp.Or(at, hlc.Timestamp(generation.RestorableUntil)), nil)
+		case spans != nil && uint64(at) <= latest.GetRoundTimestamp():
+			if plan, err := a.planGeneration(ctx, runtime, latest, generation, cmp.Or(at, hlc.Max), spans); err != nil || plan.Timestamp >= at {
+				return plan, err
+			}
 		}
+		break
 	}
 	var intervals []string
 	for _, window := range ListWindows(latest.Manifest) {
@@ -87,7 +108,7 @@ func (a *Archive) VisitGenerations(ctx context.Context, runtime task.Runtime, vi
 	}
 	for index, generation := range slices.Backward(complete) {
 		window, continues := Window{hlc.Timestamp(generation.RestorableFrom), hlc.Timestamp(generation.RestorableUntil)}, false
-		plan, err := a.planGeneration(ctx, runtime, latest, generation, window.Until)
+		plan, err := a.planGeneration(ctx, runtime, latest, generation, window.Until, nil)
 		if err == nil {
 			continues, err = visit(plan, window)
 		}
@@ -111,116 +132,66 @@ func FormatTimestamp(timestamp hlc.Timestamp) string {
 	return fmt.Sprintf("%d (%s)", timestamp, timestamp.Time().Format("2006-01-02T15:04:05.000Z"))
 }
 
-func (a *Archive) planGeneration(ctx context.Context, runtime task.Runtime, latest *Manifest, generation *wire.Generation, at hlc.Timestamp) (*Plan, error) {
-	plan := &Plan{ClusterID: latest.ClusterId, Timestamp: at}
-	var previous *Manifest
-	for first := generation.FirstNumber; first <= latest.Number; first += readConcurrency {
-		count := int(min(readConcurrency, latest.Number-first+1))
-		manifests, errs := make([]*Manifest, count), make([]error, count)
-		task.RunParallel(runtime, count, count, func(index int) { manifests[index], errs[index] = a.ReadManifest(ctx, first+uint64(index)) })
-		for index, manifest := range manifests {
-			if errs[index] != nil {
-				return nil, errs[index]
-			}
-			if previous != nil {
-				if !bytes.Equal(manifest.PreviousSha256, previous.SHA256) || manifest.Since != previous.Until {
-					return nil, describeDamage(MakeManifestName(manifest.Number), "does not continue %s", MakeManifestName(previous.Number))
-				}
-				if plan.Changes = append(plan.Changes, manifest.Changes...); manifest.Number <= generation.CompleteNumber {
-					plan.Full = append(plan.Full, manifest.Full...)
-				}
-			}
-			if previous = manifest; manifest.Number >= generation.CompleteNumber && manifest.Until >= uint64(at) {
-				slices.SortFunc(plan.Full, func(a, b *wire.Section) int { return bytes.Compare(a.FirstKey, b.FirstKey) })
-				plan.LastTenantID = manifest.LastTenantId
-				return plan, nil
-			}
-		}
+// planGeneration returns the plan for timestamp at. With spans, it returns an earlier one if their changes end before that.
+func (a *Archive) planGeneration(ctx context.Context, runtime task.Runtime, latest *Manifest, generation *wire.Generation, at hlc.Timestamp, spans []keyspace.Span) (*Plan, error) {
+	plan := &Plan{ClusterID: latest.ClusterId, SectionList: SectionList{maxBytes: a.PlanBytes}}
+	isTooLarge := false
+	isReached := func(manifest *Manifest) bool {
+		return manifest.Number >= generation.CompleteNumber && manifest.getReach(spans) >= uint64(at)
 	}
-	return nil, describeDamage(MakeManifestName(latest.Number), "changed while it was read")
-}
-
-// visitVersions passes visit the versions of span at or below plan.Timestamp, in any order.
-func (a *Archive) visitVersions(ctx context.Context, runtime task.Runtime, plan *Plan, span keyspace.Span, visit func(*wire.Item)) error {
-	sections := slices.DeleteFunc(slices.Concat(plan.Full, plan.Changes), func(section *wire.Section) bool { return !Overlaps(section, span) })
-	for batch := range slices.Chunk(sections, readConcurrency) {
-		pages, errs := make([][]*wire.Item, len(batch)), make([]error, len(batch))
-		task.RunParallel(runtime, len(batch), len(batch), func(index int) { pages[index], errs[index] = a.ReadSection(ctx, batch[index]) })
-		if err := cmp.Or(errs...); err != nil {
+	last, err := a.readChain(ctx, runtime, generation, latest, isReached, func(section *wire.Section, isFull bool) error {
+		isTooLarge = isTooLarge || plan.add(section, isFull) != nil
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	if !isReached(last) && (spans == nil || last.Number < generation.CompleteNumber || last.Until < generation.RestorableUntil) {
+		return nil, describeDamage(MakeManifestName(last.Number), "is not continued, although %s lists a later window", MakeManifestName(latest.Number))
+	}
+	SortByFirstKey(plan.Full)
+	plan.Timestamp, plan.LastTenantID, plan.last = min(at, hlc.Timestamp(last.getReach(spans))), last.LastTenantId, last
+	if isTooLarge {
+		plan.read = func(ctx context.Context, visit SectionVisitor) error {
+			reread, err := a.readChain(ctx, runtime, generation, last, func(*Manifest) bool { return false }, visit)
+			if err == nil && !bytes.Equal(reread.SHA256, last.SHA256) {
+				return describeDamage(MakeManifestName(last.Number), "changed while it was read")
+			}
 			return err
 		}
-		for _, item := range slices.Concat(pages...) {
-			if item.Timestamp <= uint64(plan.Timestamp) && span.Contains(keyspace.TenantID(item.TenantId), item.Key) {
-				visit(item)
+	}
+	return plan, nil
+}
+
+// readChain passes visit the sections of generation, and returns the last manifest: end, the first for which isLast is true, or the one before a gap.
+func (a *Archive) readChain(ctx context.Context, runtime task.Runtime, generation *wire.Generation, end *Manifest, isLast func(*Manifest) bool, visit SectionVisitor) (*Manifest, error) {
+	var previous *Manifest
+	for first, largestBytes := generation.FirstNumber, end.rawBytes; first <= end.Number; first = previous.Number + 1 {
+		count := int(min(readConcurrency, end.Number-first+1))
+		count = min(count, max(a.PlanBytes/decodedBytesPerRawByte, minManifestBatchBytes)/max(largestBytes, 1)+1)
+		manifests, errs := make([]*Manifest, count), make([]error, count)
+		task.RunParallel(runtime, count, count, func(index int) { manifests[index], errs[index] = a.ReadManifest(ctx, first+uint64(index)) })
+		largestBytes = 0
+		for index, manifest := range manifests {
+			var err error
+			switch {
+			case errs[index] != nil:
+				err = errs[index]
+			case previous == nil:
+			case !bytes.Equal(manifest.PreviousSha256, previous.SHA256) || (manifest.Since != previous.Until && manifest.Since != 0):
+				err = describeDamage(MakeManifestName(manifest.Number), "does not continue %s", MakeManifestName(previous.Number))
+			case manifest.Since == 0:
+				return previous, nil
+			case manifest.Number <= generation.CompleteNumber:
+				err = (&SectionList{Full: manifest.Full, Changes: manifest.Changes}).Visit(ctx, visit)
+			default:
+				err = (&SectionList{Changes: manifest.Changes}).Visit(ctx, visit)
 			}
-		}
-	}
-	return nil
-}
-
-// ReadState returns the values of span at plan.Timestamp, in key order. It keeps them all in memory.
-func (a *Archive) ReadState(ctx context.Context, runtime task.Runtime, plan *Plan, span keyspace.Span) ([]*wire.Item, error) {
-	newest := map[string]*wire.Item{}
-	err := a.visitVersions(ctx, runtime, plan, span, func(item *wire.Item) {
-		if key := string(makeKey(item)); item.Timestamp > newest[key].GetTimestamp() {
-			newest[key] = item
-		}
-	})
-	if err != nil {
-		return nil, err
-	}
-	return slices.DeleteFunc(slices.SortedFunc(maps.Values(newest), CompareItems), (*wire.Item).GetDeleted), nil
-}
-
-// FindLastTimestamp returns the newest restorable timestamp at which a tenant had name and, unless it is 0, id. It returns 0 if there is none.
-func (a *Archive) FindLastTimestamp(ctx context.Context, runtime task.Runtime, name string, id uint64) (last hlc.Timestamp, err error) {
-	key := keyspace.TenantNamePrefix + name
-	err = a.VisitGenerations(ctx, runtime, func(plan *Plan, window Window) (bool, error) {
-		var versions []*wire.Item
-		err := a.visitVersions(ctx, runtime, plan, keyspace.UserSpan(keyspace.CatalogTenant, []byte(key), []byte(key+"\x00")), func(item *wire.Item) {
-			versions = append(versions, item.CloneVT()) // item would keep the buffer of its whole section.
-		})
-		slices.SortFunc(versions, CompareItems)
-		end := window.Until
-		for _, version := range slices.Backward(versions) {
-			tenant := &wire.Tenant{}
-			if end >= window.From && !version.Deleted && tenant.UnmarshalVT(version.Value) == nil && (id == 0 || id == tenant.Id) {
-				last = end
-				break
+			if err != nil || isLast(manifest) {
+				return manifest, err
 			}
-			end = hlc.Timestamp(version.Timestamp) - 1
-		}
-		return last == 0, err
-	})
-	return last, err
-}
-
-// Catalog is the source's metadata at a plan's timestamp.
-type Catalog struct {
-	// Tenants are in name order. A version of any other tenant ID is not part of the state.
-	Tenants  []*wire.Tenant
-	Settings *wire.Settings
-}
-
-// ReadCatalog returns the tenants, their rate limits and the retention at plan.Timestamp.
-func (a *Archive) ReadCatalog(ctx context.Context, runtime task.Runtime, plan *Plan) (*Catalog, error) {
-	items, err := a.ReadState(ctx, runtime, plan, keyspace.TenantSpan(keyspace.CatalogTenant))
-	if err != nil {
-		return nil, err
-	}
-	catalog := &Catalog{Settings: &wire.Settings{}}
-	for _, item := range items {
-		if string(item.Key) == keyspace.SettingsKey {
-			err = catalog.Settings.UnmarshalVT(item.Value)
-		} else if bytes.HasPrefix(item.Key, []byte(keyspace.TenantNamePrefix)) {
-			tenant := &wire.Tenant{}
-			err = tenant.UnmarshalVT(item.Value)
-			tenant.CreatedAt = cmp.Or(tenant.CreatedAt, item.Timestamp)
-			catalog.Tenants = append(catalog.Tenants, tenant)
-		}
-		if err != nil {
-			return nil, describeDamage(fmt.Sprintf("the catalog's key %q", item.Key), "cannot be decoded: %v", err)
+			previous, largestBytes = manifest, max(largestBytes, manifest.rawBytes)
 		}
 	}
-	return catalog, nil
+	return previous, nil
 }

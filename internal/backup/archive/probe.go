@@ -12,7 +12,7 @@ import (
 
 // CheckReach takes the newest manifest of a store, and returns an error if the store lacks those that were written up to until.
 func (m *Manifest) CheckReach(until uint64) error {
-	if m.GetUntil() >= until {
+	if m.GetRoundTimestamp() >= until {
 		return nil
 	}
 	return fmt.Errorf("the store lacks the manifests that were written up to timestamp %s; check the mount or the endpoint, "+

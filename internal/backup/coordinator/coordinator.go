@@ -1,6 +1,7 @@
 // Package coordinator runs the continuous backup from the controller.
 //
 // It works in rounds. Each takes one timestamp, has the nodes upload all versions up to it, and then writes the next manifest (P1).
+// A long round also writes partial manifests, and one that cannot read a shard ends with a partial one.
 // A full backup is uploaded beside the rounds, which record its progress. So the newest manifest is the whole state, a new controller
 // continues from it, and a node keeps nothing. Nothing queues while the store is slow or down: the versions wait in the shards.
 //

@@ -5,7 +5,6 @@ import (
 	"context"
 	"slices"
 	"sort"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -19,20 +18,14 @@ const (
 	itemOverheadBytes  = 128
 )
 
-// fullUpload uploads the missing spans of one full backup. Each request reads at the newest manifest's timestamp, which the hold keeps readable.
+// fullUpload uploads the missing spans of one full backup. Each request reads at the newest manifest's positions, which the hold keeps readable.
 type fullUpload struct {
-	base     atomic.Pointer[wire.Manifest]
-	finished task.Signal
-	stop     func()
-
-	mutex sync.Mutex
-	// sections are in no manifest yet. The assignments have the spans that no section covers.
-	sections    []*wire.Section
-	assignments []*assignment
+	progress
+	base atomic.Pointer[wire.Manifest]
 }
 
 func (s *session) startFullUpload(ctx context.Context) *fullUpload {
-	full := &fullUpload{finished: s.Runtime.NewSignal(), assignments: assignPositions(s.latest.MissingSpans, s.Cluster.ListRoutes())}
+	full := &fullUpload{progress: progress{finished: s.Runtime.NewSignal(), assignments: assignPositions(s.latest.MissingSpans, s.Cluster.ListRoutes())}}
 	full.base.Store(s.latest.Manifest)
 	full.stop = s.startTask(ctx, func(ctx context.Context) {
 		defer full.finished.Set()
@@ -47,6 +40,9 @@ func (s *session) startFullUpload(ctx context.Context) *fullUpload {
 
 // uploadFullObject runs beside the session's task, and so uses only the session's constant fields.
 func (s *session) uploadFullObject(ctx context.Context, full *fullUpload, own *assignment) error {
+	if err := full.waitForCapacity(ctx, s.Runtime); err != nil {
+		return err
+	}
 	var result *wire.UploadResult
 	var deferred []*wire.SpanPosition
 	startedAt := s.Runtime.Now()
@@ -63,7 +59,8 @@ func (s *session) uploadFullObject(ctx context.Context, full *fullUpload, own *a
 		return err
 	}
 	full.mutex.Lock()
-	full.sections, own.positions = append(full.sections, result.Sections...), slices.Concat(result.Remaining, deferred)
+	full.addSections(result.Sections)
+	own.positions = slices.Concat(result.Remaining, deferred)
 	full.mutex.Unlock()
 	if len(own.positions) == 0 {
 		return nil
@@ -96,11 +93,9 @@ func selectPositions(positions, spans []*wire.SpanPosition) (selected []*wire.Sp
 func (f *fullUpload) takeProgress() (sections []*wire.Section, missing []*wire.SpanPosition) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	sections, f.sections = f.sections, nil
-	for _, current := range f.assignments {
-		for _, position := range current.positions {
-			missing = append(missing, &wire.SpanPosition{StartKey: position.StartKey, EndKey: position.EndKey})
-		}
+	sections, remaining := f.takeSections()
+	for _, position := range remaining {
+		missing = append(missing, &wire.SpanPosition{StartKey: position.StartKey, EndKey: position.EndKey})
 	}
 	sortPositions(missing)
 	return sections, missing

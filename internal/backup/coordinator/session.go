@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,13 +10,18 @@ import (
 
 	"github.com/driftproof/driftproof/internal/backup/archive"
 	"github.com/driftproof/driftproof/internal/backup/objectstore"
+	"github.com/driftproof/driftproof/internal/base/clusterversion"
 	"github.com/driftproof/driftproof/internal/base/hlc"
 	"github.com/driftproof/driftproof/internal/cluster/catalog"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// maxRecordedWindowCount bounds the catalog's root.
-const maxRecordedWindowCount = 8
+const (
+	// maxRecordedWindowCount bounds the catalog's root.
+	maxRecordedWindowCount = 8
+	// A round that has uploaded an object writes a partial manifest after the flush interval, within these bounds.
+	minPartialInterval, maxPartialInterval = time.Second, 10 * time.Second
+)
 
 // session continues the store's newest manifest, until it finds that another one is the newest. It is for one task.
 type session struct {
@@ -81,7 +87,7 @@ func (s *session) run(ctx context.Context) error {
 		return err
 	})
 	if err == nil {
-		err = s.recordProgress(ctx, 0)
+		err = s.recordProgress(ctx, func(hlc.Timestamp, bool) hlc.Timestamp { return 0 })
 	}
 	// An empty store may be a mount point without its mount, and a backup into it would fill this node's disk and survive nothing.
 	if err == nil {
@@ -89,17 +95,15 @@ func (s *session) run(ctx context.Context) error {
 		err = s.latest.CheckReach(s.Catalog.GetBackup().GetFlushedUntil())
 	}
 	for err == nil {
-		startedAt := s.Runtime.Now()
-		if err = s.runRound(ctx); err == nil {
-			s.recordResult(stepChanges, nil)
-			s.startBackgroundWork(ctx)
-			err = s.waitForRound(ctx, startedAt.Add(time.Duration(s.settings.FlushIntervalNs)))
+		dueAt := s.Runtime.Now().Add(time.Duration(s.settings.FlushIntervalNs))
+		if err = s.runRound(ctx, dueAt); err == nil {
+			err = s.waitForRound(ctx, dueAt)
 		}
 	}
 	return err
 }
 
-// waitForRound returns early once the full backup is uploaded, which the next manifest makes restorable.
+// waitForRound returns early once the full backup needs a manifest, which lists its sections or makes it restorable.
 func (s *session) waitForRound(ctx context.Context, dueAt time.Time) error {
 	remaining := max(dueAt.Sub(s.Runtime.Now()), 0)
 	if s.full == nil {
@@ -107,54 +111,89 @@ func (s *session) waitForRound(ctx context.Context, dueAt time.Time) error {
 	}
 	waiting, cancel := s.Runtime.WithTimeout(ctx, remaining)
 	defer cancel()
-	_ = s.full.finished.Wait(waiting)
+	s.full.waitForManifest(waiting, s.Runtime, func() bool { return false })
 	return ctx.Err()
 }
 
-func (s *session) runRound(ctx context.Context) error {
+// runRound takes the time at which the next round is due.
+func (s *session) runRound(ctx context.Context, dueAt time.Time) error {
 	// safeguard: P1-history
-	round, err := s.uploadChanges(ctx, s.latest.Positions)
+	err := s.uploadChanges(ctx, s.latest.Positions, dueAt)
 	if isHistoryLost(err) && s.latest.Number > 0 {
 		s.Logger.Warn("the continuous backup has a gap, and starts a full backup", "since", hlc.Timestamp(s.latest.Until).String(), "cause", err)
 		s.stopFullUpload()
-		round, err = s.uploadChanges(ctx, nil)
+		err = s.uploadChanges(ctx, nil, dueAt)
 	}
-	if err != nil {
-		return err
-	}
-	if s.full != nil {
-		round.full, round.missingSpans = s.full.takeProgress()
-	} else {
-		round.missingSpans = s.latest.MissingSpans
-	}
-	if err := s.writeManifest(ctx, makeSuccessor(s.latest, round, time.Duration(s.settings.KeepNs))); err != nil {
-		return err
-	}
-	return s.recordProgress(ctx, round.RunningNs)
+	return err
 }
 
-// uploadChanges continues positions up to a fresh timestamp. Without any, it only collects the shards' evidence at that timestamp.
-func (s *session) uploadChanges(ctx context.Context, positions []*wire.SpanPosition) (*roundResult, error) {
+// uploadChanges continues positions up to a fresh timestamp, and writes the manifests. Without any, it only collects the shards' evidence at that timestamp.
+func (s *session) uploadChanges(ctx context.Context, positions []*wire.SpanPosition, dueAt time.Time) error {
 	round := &roundResult{isAfterGap: len(positions) == 0}
 	var err error
 	// safeguard: P3-hold-after-manifest
 	if round.BackupRound, err = s.Catalog.BeginBackupRound(ctx, s.version, round.isAfterGap); err != nil {
-		return nil, err
+		return err
 	}
-	if uint64(round.Until) <= s.latest.Until {
-		return nil, fmt.Errorf("the backup reaches timestamp %s, which the cluster has not reached", archive.FormatTimestamp(hlc.Timestamp(s.latest.Until)))
+	if previous := hlc.Timestamp(s.latest.GetRoundTimestamp()); round.Until <= previous {
+		return fmt.Errorf("the backup reaches timestamp %s, which the cluster has not reached", archive.FormatTimestamp(previous))
 	}
 	// The moments within a restore have partial data, and its refusal of them makes a gap.
 	if round.FollowsRestore && !round.isAfterGap {
 		if err := s.Catalog.CheckAfterRestore(ctx, hlc.Timestamp(s.latest.Until)); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	if round.isAfterGap {
 		positions = listAllSpans(&wire.Evidence{Timestamp: uint64(round.Until)})
 	}
-	round.changes, round.positions, err = s.uploadPositions(ctx, positions, round.Until)
-	return round, err
+	upload := &changeUpload{
+		number: s.latest.Number + 1, until: round.Until, dueAt: dueAt,
+		allowsPartial: !round.isAfterGap && s.Catalog.GetClusterVersion().Active >= clusterversion.Guarded,
+	}
+	s.startChangeUpload(ctx, upload, positions)
+	defer upload.stop()
+	for upload.allowsPartial {
+		partialAt := s.Runtime.Now().Add(min(max(time.Duration(s.settings.FlushIntervalNs), minPartialInterval), maxPartialInterval))
+		if upload.waitForManifest(ctx, s.Runtime, func() bool { return !s.Runtime.Now().Before(partialAt) && upload.getPendingBytes() > 0 }) || ctx.Err() != nil {
+			break
+		}
+		if err := s.commitProgress(ctx, round, upload); err != nil || !round.isPartial {
+			return err
+		}
+	}
+	if err := cmp.Or(upload.finished.Wait(ctx), ctx.Err()); err != nil {
+		return err
+	}
+	if upload.err != nil {
+		return upload.err
+	}
+	return s.commitProgress(ctx, round, upload)
+}
+
+// commitProgress writes a manifest with what the uploads have added to the previous one.
+func (s *session) commitProgress(ctx context.Context, round *roundResult, upload *changeUpload) error {
+	previous := s.latest
+	round.changes, round.positions, round.isPartial = upload.takeProgress()
+	if s.full != nil {
+		round.full, round.missingSpans = s.full.takeProgress()
+	} else {
+		round.full, round.missingSpans = nil, previous.MissingSpans
+	}
+	if err := s.writeManifest(ctx, makeSuccessor(previous, round, time.Duration(s.settings.KeepNs))); err != nil {
+		return err
+	}
+	err := s.recordProgress(ctx, func(hold hlc.Timestamp, isExpiring bool) hlc.Timestamp {
+		return selectHold(previous.Positions, round.positions, hold, isExpiring)
+	})
+	if err != nil {
+		return err
+	}
+	if !round.isPartial {
+		s.recordResult(stepChanges, nil)
+	}
+	s.startBackgroundWork(ctx)
+	return nil
 }
 
 func (s *session) writeManifest(ctx context.Context, next *wire.Manifest) error {
@@ -171,6 +210,9 @@ func (s *session) writeManifest(ctx context.Context, next *wire.Manifest) error 
 		if errors.Is(err, fs.ErrExist) || errors.Is(err, fs.ErrNotExist) {
 			return finalError{fmt.Errorf("manifest %d is not the newest: %w", s.latest.Number, err)}
 		}
+		if errors.Is(err, archive.ErrTooLarge) { // A later round may write partial manifests, or find a gap.
+			return finalError{err}
+		}
 		if err == nil {
 			s.latest = written
 		}
@@ -178,20 +220,22 @@ func (s *session) writeManifest(ctx context.Context, next *wire.Manifest) error 
 	})
 }
 
-func (s *session) recordProgress(ctx context.Context, runningNs int64) error {
+func (s *session) recordProgress(ctx context.Context, selectHold catalog.HoldSelector) error {
 	var windows []*wire.BackupWindow
 	for _, window := range archive.ListWindows(s.latest.Manifest) {
 		windows = append(windows, &wire.BackupWindow{From: uint64(window.From), Until: uint64(window.Until)})
 	}
-	return s.Catalog.RecordBackupProgress(ctx, s.version, windows[max(len(windows)-maxRecordedWindowCount, 0):], hlc.Timestamp(s.latest.Until), runningNs)
+	return s.Catalog.RecordBackupProgress(ctx, s.version, windows[max(len(windows)-maxRecordedWindowCount, 0):], hlc.Timestamp(s.latest.GetRoundTimestamp()), selectHold)
 }
 
 // startBackgroundWork follows recordProgress, so the status shows no window that is being pruned.
 func (s *session) startBackgroundWork(ctx context.Context) {
+	if s.latest.Generations[len(s.latest.Generations)-1].CompleteNumber == s.latest.Number {
+		s.Logger.Info("a full backup is complete", "restorable_from", hlc.Timestamp(s.latest.Until).String())
+	}
 	switch {
 	case len(s.latest.MissingSpans) == 0 && s.full != nil:
 		s.stopFullUpload()
-		s.Logger.Info("a full backup is complete", "restorable_from", hlc.Timestamp(s.latest.Until).String())
 	case s.full != nil:
 		s.full.base.Store(s.latest.Manifest)
 	case len(s.latest.MissingSpans) > 0:
@@ -228,7 +272,7 @@ func isHistoryLost(err error) bool {
 // roundResult is what a manifest adds to its predecessor.
 type roundResult struct {
 	catalog.BackupRound
-	isAfterGap              bool
+	isAfterGap, isPartial   bool
 	changes, full           []*wire.Section
 	positions, missingSpans []*wire.SpanPosition
 }

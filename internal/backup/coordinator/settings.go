@@ -54,7 +54,7 @@ func (c *Coordinator) prepareStart(ctx context.Context, request *wire.ChangeBack
 			return nil, 0, err
 		}
 		settings, err := mergeSettings(request, url, record, latest.KeepNs)
-		return settings, latest.Until, err
+		return settings, latest.GetRoundTimestamp(), err
 	}
 }
 

@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,10 +10,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/base/hlc"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/base/task"
-	"github.com/driftproof/driftproof/internal/kvclient"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -27,7 +24,7 @@ const (
 	avoidanceDuration = time.Minute
 )
 
-// assignment holds the positions, in key order, whose shards one node led when it was made.
+// assignment holds the positions whose shards one node led when it was made.
 type assignment struct {
 	leader    keyspace.NodeID
 	positions []*wire.SpanPosition
@@ -39,7 +36,7 @@ type assignment struct {
 func assignPositions(positions []*wire.SpanPosition, routes []*wire.Route) (assignments []*assignment) {
 	byLeader := map[uint64]*assignment{}
 	for _, position := range positions {
-		index := max(sort.Search(len(routes), func(index int) bool { return bytes.Compare(routes[index].Shard.StartKey, position.StartKey) > 0 })-1, 0)
+		index := findRoute(routes, position)
 		for rest := position.GetSpan(); ; index++ {
 			part, leader := rest, routes[index].LeaderNodeId
 			isLast := index+1 == len(routes) || (len(rest.End) > 0 && bytes.Compare(routes[index+1].Shard.StartKey, rest.End) >= 0)
@@ -59,39 +56,13 @@ func assignPositions(positions []*wire.SpanPosition, routes []*wire.Route) (assi
 	return assignments
 }
 
-func sortPositions(positions []*wire.SpanPosition) {
-	slices.SortFunc(positions, func(a, b *wire.SpanPosition) int { return bytes.Compare(a.StartKey, b.StartKey) })
+// findRoute returns the index of the route that has the first key of position.
+func findRoute(routes []*wire.Route, position *wire.SpanPosition) int {
+	return max(sort.Search(len(routes), func(index int) bool { return bytes.Compare(routes[index].Shard.StartKey, position.StartKey) > 0 })-1, 0)
 }
 
-// uploadPositions returns once the store has all versions that follow positions up to until, or a shard no longer has them.
-func (s *session) uploadPositions(ctx context.Context, positions []*wire.SpanPosition, until hlc.Timestamp) (sections []*wire.Section, reached []*wire.SpanPosition, err error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	assignments, number := assignPositions(positions, s.Cluster.ListRoutes()), s.latest.Number+1
-	var mutex sync.Mutex
-	task.RunParallel(s.Runtime, len(assignments), len(assignments), func(index int) {
-		for own := assignments[index]; len(own.positions) > 0; {
-			var result *wire.UploadResult
-			count := min(len(own.positions), maxRequestPositionCount)
-			uploadErr := s.retry(ctx, stepChanges, own.timeout, func(ctx context.Context) (err error) {
-				result, err = s.uploadObject(ctx, own.leader, &wire.UploadRequest{Number: number, Positions: own.positions[:count], Until: uint64(until)})
-				if isHistoryLost(err) {
-					return finalError{err}
-				}
-				return err
-			})
-			mutex.Lock()
-			sections, reached, err = append(sections, result.GetSections()...), append(reached, result.GetCompleted()...), cmp.Or(err, uploadErr)
-			mutex.Unlock()
-			if uploadErr != nil {
-				cancel()
-				return
-			}
-			own.positions = slices.Concat(result.Remaining, own.positions[count:])
-		}
-	})
-	sortPositions(reached)
-	return sections, kvclient.JoinPositions(reached), err
+func sortPositions(positions []*wire.SpanPosition) {
+	slices.SortFunc(positions, func(a, b *wire.SpanPosition) int { return bytes.Compare(a.StartKey, b.StartKey) })
 }
 
 // uploadObject makes one attempt, on leader if that can take it.
@@ -102,7 +73,7 @@ func (s *session) uploadObject(ctx context.Context, leader keyspace.NodeID, requ
 	}
 	node := s.nodes.selectNode(s.Config, leader)
 	if node == 0 {
-		return nil, wire.Errorf(wire.Code_CODE_UNAVAILABLE, "no node has reported to the controller")
+		return nil, errors.New("no node has reported to the controller")
 	}
 	request.Url, request.KeyId = s.settings.Url, s.keyID
 	result, err := s.callNode(ctx, node, request)

@@ -109,16 +109,32 @@ func (n Node) restoreFromURL(ctx context.Context, run *Run) error {
 
 // selectSource takes an at of 0 for the newest restorable timestamp that has the selected tenant, if there is one.
 func (n Node) selectSource(ctx context.Context, opened *archive.Archive, options *wire.RestoreOptions, at hlc.Timestamp) (*Source, error) {
-	source, err := n.readSource(ctx, opened, at)
-	if err != nil || at != 0 || options.Tenant == "" || slices.ContainsFunc(source.Tenants, func(tenant *wire.Tenant) bool {
-		return tenant.Name == options.Tenant && tenant.Id == cmp.Or(options.TenantId, tenant.Id)
-	}) {
+	if options.Tenant == "" {
+		return n.readSource(ctx, opened, at, nil)
+	}
+	// The tenant's window depends on its ID, which depends on the timestamp.
+	spans := []keyspace.Span{keyspace.TenantSpan(keyspace.CatalogTenant)}
+	source, err := n.readSource(ctx, opened, at, spans)
+	for ; err == nil; source, err = n.readSource(ctx, opened, at, spans) {
+		index := slices.IndexFunc(source.Tenants, func(tenant *wire.Tenant) bool {
+			return tenant.Name == options.Tenant && tenant.Id == cmp.Or(options.TenantId, tenant.Id)
+		})
+		if index < 0 {
+			break
+		}
+		span := keyspace.TenantSpan(keyspace.TenantID(source.Tenants[index].Id))
+		if source.Covers(span) {
+			return source, nil
+		}
+		spans = append(spans, span)
+	}
+	if err != nil || at != 0 {
 		return source, err
 	}
 	if at, err = opened.FindLastTimestamp(ctx, n.Runtime, options.Tenant, options.TenantId); err != nil || at == 0 {
 		return source, err
 	}
-	return n.readSource(ctx, opened, at)
+	return n.readSource(ctx, opened, at, nil)
 }
 
 // openArchive returns an archive whose reads each have a timeout, and outlast an outage.
@@ -134,6 +150,7 @@ func (n Node) openArchive(ctx context.Context, run *Run) (*archive.Archive, erro
 			return nil, err
 		}
 	}
+	opened.PlanBytes = n.planBytes
 	opened.Retry = func(ctx context.Context, read func(context.Context) error) error {
 		timeout := task.NewBackoff(sectionTimeout, maxReadTimeout)
 		return run.retry(ctx, func(int) error {
@@ -146,8 +163,8 @@ func (n Node) openArchive(ctx context.Context, run *Run) (*archive.Archive, erro
 	return opened, nil
 }
 
-func (n Node) readSource(ctx context.Context, opened *archive.Archive, at hlc.Timestamp) (*Source, error) {
-	plan, err := opened.PlanRestore(ctx, n.Runtime, at)
+func (n Node) readSource(ctx context.Context, opened *archive.Archive, at hlc.Timestamp, spans []keyspace.Span) (*Source, error) {
+	plan, err := opened.PlanSpans(ctx, n.Runtime, at, spans)
 	if err != nil {
 		return nil, err
 	}

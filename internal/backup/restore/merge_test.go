@@ -46,6 +46,14 @@ func replayVersions(versions []*wire.Item, getTimestamp func(*wire.Item) uint64)
 	return slices.DeleteFunc(state, (*wire.Item).GetDeleted)
 }
 
+// planWithSections returns tasks that all have their sections.
+func planWithSections(t require.TestingT, span keyspace.Span, sections *archive.SectionList, minCost int64) []*plannedTask {
+	tasks, err := planTasks(context.Background(), span, sections, minCost)
+	require.NoError(t, err)
+	require.NoError(t, assignSections(context.Background(), tasks, sections))
+	return tasks
+}
+
 func TestTasksWriteEachValueOfTheStateOnce(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var versions []*wire.Item
@@ -72,8 +80,9 @@ func TestTasksWriteEachValueOfTheStateOnce(t *testing.T) {
 		}
 		reader := &Reader{Runtime: task.System{}, ReadSection: source.ReadSection, ChangeBytes: rapid.IntRange(1, 4000).Draw(t, "memory")}
 		run := NewRun(Config{Options: &wire.RestoreOptions{}}, nil)
-		tasks := planTasks(tenants.getSpan(), tenants.selectSections(full), tenants.selectSections(changes), rapid.Int64Range(1, 50_000).Draw(t, "task cost"))
-		for _, planned := range tasks {
+		sections, err := (&archive.SectionList{Full: full, Changes: changes}).Select(context.Background(), tenants.overlapsSection)
+		require.NoError(t, err)
+		for _, planned := range planWithSections(t, tenants.getSpan(), sections, rapid.Int64Range(1, 500_000).Draw(t, "task cost")) {
 			require.False(t, planned.span.IsEmpty())
 			require.NoError(t, reader.visitState(context.Background(), run.encodeTask(planned, tenants, &wire.RestoreProgress{At: uint64(at)}), func(item *wire.Item) error {
 				actual = append(actual, formatItem(item))
@@ -102,8 +111,8 @@ func TestWideChangesAreNotReadByEveryTask(t *testing.T) {
 	for index := range 1000 {
 		full, changes = append(full, makeSection(index, index)), append(changes, makeSection(index/250*250, index/250*250+249))
 	}
-	require.Len(t, planTasks(keyspace.TenantSpan(1), full, nil, minTaskCost), 63)
-	tasks, readCount := planTasks(keyspace.TenantSpan(1), full, changes, minTaskCost), 0
+	require.Len(t, planWithSections(t, keyspace.TenantSpan(1), &archive.SectionList{Full: full}, minTaskCost), 63)
+	tasks, readCount := planWithSections(t, keyspace.TenantSpan(1), &archive.SectionList{Full: full, Changes: changes}, minTaskCost), 0
 	for _, planned := range tasks {
 		readCount += len(planned.changes)
 	}

@@ -30,6 +30,8 @@ type Node struct {
 	Runtime     task.Runtime
 	OpenArchive archive.Opener
 	Logger      *slog.Logger
+	// planBytes is the archive.Archive.PlanBytes of a job.
+	planBytes int
 }
 
 func (n Node) makeTarget() loading.Target {

@@ -3,9 +3,13 @@ package restore
 import (
 	"bytes"
 	"cmp"
+	"context"
+	"maps"
 	"math/bits"
 	"slices"
 	"sort"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/driftproof/driftproof/internal/backup/archive"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
@@ -20,6 +24,8 @@ const (
 	sectionOverheadBytes = 64 << 10
 	// readsPerWrite is how many times as fast a node reads a byte as it writes one.
 	readsPerWrite = 4
+	// maxSampleBytes bounds the keys at which a task may start. Each takes boundaryOverheadBytes beside its length.
+	maxSampleBytes, boundaryOverheadBytes = 8 << 20, 100
 )
 
 // tenantSet holds tenant IDs in the order of their keys.
@@ -53,11 +59,9 @@ func (s tenantSet) selectOverlapping(first, last keyspace.Key) tenantSet {
 	})]
 }
 
-// selectSections returns the sections that can have a key of the set.
-func (s tenantSet) selectSections(sections []*wire.Section) []*wire.Section {
-	return slices.DeleteFunc(slices.Clone(sections), func(section *wire.Section) bool {
-		return len(s.selectOverlapping(section.FirstKey, section.LastKey)) == 0
-	})
+// overlapsSection reports whether section can have a key of the set.
+func (s tenantSet) overlapsSection(section *wire.Section) bool {
+	return len(s.selectOverlapping(section.FirstKey, section.LastKey)) > 0
 }
 
 func computeReadCost(section *wire.Section) int64 {
@@ -79,18 +83,18 @@ func divideByReadCost(sections []*wire.Section, maxCost int64) (runs [][]*wire.S
 	return runs
 }
 
-func chooseTaskCost(sections []*wire.Section, computeCost func(*wire.Section) int64) (cost int64) {
-	for _, section := range sections {
-		cost += computeCost(section)
-	}
-	return max(cost/maxTaskCount, minTaskCost)
+// computeTaskCost also counts the request for section, which bounds the number of a task's sections.
+func computeTaskCost(section *wire.Section) int64 {
+	return computeWriteCost(section) + sectionOverheadBytes/readsPerWrite
 }
 
 // plannedTask is the keys of the source that one task writes.
 type plannedTask struct {
-	index         int
-	span          keyspace.Span
-	cost          int64
+	index int
+	span  keyspace.Span
+	cost  int64
+	// sectionBytes is the sum of archive.MeasureSection over full and changes, which are set only while the task's batch runs.
+	sectionBytes  int
 	full, changes []*wire.Section
 	// targetStart is span.Start in the target.
 	targetStart keyspace.Key
@@ -99,39 +103,119 @@ type plannedTask struct {
 func (t *plannedTask) GetStart() keyspace.Key { return t.targetStart }
 func (t *plannedTask) GetCost() int64         { return t.cost }
 
-// planTasks divides span into tasks without a gap. All sections overlap it, and those of full are in key order.
+// sampleBoundaries returns start and some higher first keys of sections, in order. They take at most maxSampleBytes.
+// The chance of a section follows its cost, and its own hash decides, so every process selects the same keys.
+func sampleBoundaries(ctx context.Context, start keyspace.Key, sections *archive.SectionList) (boundaries []string, totalCost int64, err error) {
+	priorities, threshold, byteCount := map[string]float64{}, 1.0, 0
+	err = sections.Visit(ctx, func(section *wire.Section, _ bool) error {
+		cost := computeTaskCost(section)
+		totalCost += cost
+		digest := xxhash.NewWithSeed(section.Offset)
+		_, _ = digest.WriteString(section.ObjectName) // It never fails.
+		priority := float64(cost) * (1 << 64) / (float64(digest.Sum64()) + 1)
+		if priority < threshold || bytes.Compare(section.FirstKey, start) <= 0 {
+			return nil
+		}
+		previous, isSampled := priorities[string(section.FirstKey)]
+		if priorities[string(section.FirstKey)] = max(previous, priority); !isSampled {
+			byteCount += len(section.FirstKey) + boundaryOverheadBytes
+		}
+		for byteCount > maxSampleBytes {
+			threshold *= 2
+			maps.DeleteFunc(priorities, func(key string, priority float64) bool {
+				if priority < threshold {
+					byteCount -= len(key) + boundaryOverheadBytes
+				}
+				return priority < threshold
+			})
+		}
+		return nil
+	})
+	return append([]string{string(start)}, slices.Sorted(maps.Keys(priorities))...), totalCost, err
+}
+
+// bucket has the sums over the sections that start between two boundaries, and the change of those over the sections that cross its boundary.
+type bucket struct {
+	writeCost, taskCost, crossingCostChange int64
+	sectionBytes, crossingBytesChange       int
+}
+
+// planTasks divides span into tasks without a gap, which have no sections yet. All sections overlap span.
 // A section that crosses a boundary is read on both sides, so a task ends only once it is worth reading those again.
-func planTasks(span keyspace.Span, full, changes []*wire.Section, taskCost int64) []*plannedTask {
-	byFirstKey := slices.Concat(full, changes)
-	byLastKey := slices.Clone(byFirstKey)
-	slices.SortStableFunc(byFirstKey, func(a, b *wire.Section) int { return bytes.Compare(a.FirstKey, b.FirstKey) })
-	slices.SortStableFunc(byLastKey, func(a, b *wire.Section) int { return bytes.Compare(a.LastKey, b.LastKey) })
+func planTasks(ctx context.Context, span keyspace.Span, sections *archive.SectionList, minCost int64) ([]*plannedTask, error) {
+	boundaries, totalCost, err := sampleBoundaries(ctx, span.Start, sections)
+	if err != nil {
+		return nil, err
+	}
+	findBucket := func(key []byte) int {
+		return sort.Search(len(boundaries)-1, func(index int) bool { return boundaries[index+1] > string(key) })
+	}
+	buckets := make([]bucket, len(boundaries)+1)
+	err = sections.Visit(ctx, func(section *wire.Section, _ bool) error {
+		first, readCost, byteCount := findBucket(section.FirstKey), computeReadCost(section), archive.MeasureSection(section)
+		own, next, end := &buckets[first], &buckets[first+1], &buckets[findBucket(section.LastKey)+1]
+		own.writeCost, own.taskCost, own.sectionBytes = own.writeCost+computeWriteCost(section), own.taskCost+computeTaskCost(section), own.sectionBytes+byteCount
+		next.crossingCostChange, next.crossingBytesChange = next.crossingCostChange+readCost, next.crossingBytesChange+byteCount
+		end.crossingCostChange, end.crossingBytesChange = end.crossingCostChange-readCost, end.crossingBytesChange-byteCount
+		return nil
+	})
 	tasks := []*plannedTask{{span: span}}
-	var crossingCost int64
-	for _, section := range byFirstKey {
-		for ; bytes.Compare(byLastKey[0].LastKey, section.FirstKey) < 0; byLastKey = byLastKey[1:] {
-			crossingCost -= computeReadCost(byLastKey[0])
+	var taskCost, crossingCost int64
+	var crossingBytes int
+	for index, boundary := range boundaries {
+		current := buckets[index]
+		crossingCost, crossingBytes = crossingCost+current.crossingCostChange, crossingBytes+current.crossingBytesChange
+		if index > 0 && taskCost >= max(minCost, totalCost/maxTaskCount, crossingCost/readsPerWrite) {
+			start := keyspace.Key(boundary)
+			tasks[len(tasks)-1].span.End, taskCost = start, 0
+			tasks = append(tasks, &plannedTask{index: len(tasks), span: keyspace.Span{Start: start, End: span.End}, sectionBytes: crossingBytes})
 		}
-		if last := tasks[len(tasks)-1]; last.cost >= max(taskCost, crossingCost/readsPerWrite) && bytes.Compare(section.FirstKey, last.span.Start) > 0 {
-			last.span.End = section.FirstKey
-			tasks = append(tasks, &plannedTask{index: len(tasks), span: keyspace.Span{Start: section.FirstKey, End: span.End}})
+		last := tasks[len(tasks)-1]
+		last.cost, last.sectionBytes, taskCost = last.cost+current.writeCost, last.sectionBytes+current.sectionBytes, taskCost+current.taskCost
+	}
+	return tasks, err
+}
+
+// visitTaskBatches passes tasks to visit in their order, in batches that have their sections until it returns.
+func visitTaskBatches(ctx context.Context, tasks []*plannedTask, sections *archive.SectionList, visit func([]*plannedTask) error) error {
+	for len(tasks) > 0 {
+		count := 1
+		for byteCount := tasks[0].sectionBytes; count < len(tasks) && byteCount+tasks[count].sectionBytes <= sections.GetBatchBytes(); count++ {
+			byteCount += tasks[count].sectionBytes
 		}
-		tasks[len(tasks)-1].cost += computeWriteCost(section)
-		crossingCost += computeReadCost(section)
-	}
-	listOverlapping := func(section *wire.Section) []*plannedTask {
-		rest := tasks[sort.Search(len(tasks)-1, func(index int) bool { return bytes.Compare(tasks[index].span.End, section.FirstKey) > 0 }):]
-		return rest[:sort.Search(len(rest), func(index int) bool { return !archive.Overlaps(section, rest[index].span) })]
-	}
-	for _, section := range full {
-		for _, planned := range listOverlapping(section) {
-			planned.full = append(planned.full, section)
+		err := assignSections(ctx, tasks[:count], sections)
+		if err == nil {
+			err = visit(tasks[:count])
 		}
-	}
-	for _, section := range changes {
-		for _, planned := range listOverlapping(section) {
-			planned.changes = append(planned.changes, section)
+		if err != nil {
+			return err
 		}
+		for _, planned := range tasks[:count] {
+			planned.full, planned.changes = nil, nil
+		}
+		tasks = tasks[count:]
 	}
-	return tasks
+	return nil
+}
+
+func assignSections(ctx context.Context, tasks []*plannedTask, sections *archive.SectionList) error {
+	tasks = slices.SortedFunc(slices.Values(tasks), func(a, b *plannedTask) int { return a.index - b.index })
+	err := sections.Visit(ctx, func(section *wire.Section, isFull bool) error {
+		first := sort.Search(len(tasks)-1, func(index int) bool { return bytes.Compare(tasks[index].span.End, section.FirstKey) > 0 })
+		for _, planned := range tasks[first:] {
+			switch {
+			case !archive.Overlaps(section, planned.span):
+				return nil
+			case isFull:
+				planned.full = append(planned.full, section)
+			default:
+				planned.changes = append(planned.changes, section)
+			}
+		}
+		return nil
+	})
+	for _, planned := range tasks {
+		archive.SortByFirstKey(planned.full)
+	}
+	return err
 }

@@ -8,7 +8,6 @@
 package restore
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -41,11 +40,6 @@ type Source struct {
 
 // validate refuses what no cluster writes. The next controller continues a job, so one that panicked would stop them all.
 func (s *Source) validate() error {
-	for _, section := range slices.Concat(s.Full, s.Changes) {
-		if min(len(section.FirstKey), len(section.LastKey)) < keyspace.PrefixBytes || bytes.Compare(section.FirstKey, section.LastKey) > 0 {
-			return fmt.Errorf("%w: %s is listed with the keys from %.64q to %.64q", archive.ErrDamaged, section.ObjectName, section.FirstKey, section.LastKey)
-		}
-	}
 	for _, tenant := range s.Tenants {
 		if sequence := keyspace.TenantID(tenant.Id).Sequence(); sequence == 0 || wire.ValidateTenantName(tenant.Name) != nil {
 			return fmt.Errorf("%w: it lists a tenant %.128q with ID %d", archive.ErrDamaged, tenant.Name, tenant.Id)
@@ -198,7 +192,7 @@ func (r *Run) verifySource(ctx context.Context) error {
 	if r.source.Verify != nil {
 		return r.source.Verify(ctx)
 	}
-	return r.verifySections(ctx, newTenantSet(r.tenants).selectSections(slices.Concat(r.source.Full, r.source.Changes)))
+	return r.verifySections(ctx, &r.source.SectionList, newTenantSet(r.tenants).overlapsSection)
 }
 
 // checkSource makes the checks that need the sections.

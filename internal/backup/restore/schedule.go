@@ -20,21 +20,33 @@ const tasksPerPart = 3
 
 // verifyGenerations reads what any restorable timestamp needs of the selected tenant, or else of all tenants, also the deleted ones.
 func (r *Run) verifyGenerations(ctx context.Context, opened *archive.Archive) error {
-	return classifyArchiveError(opened.VisitGenerations(ctx, r.config.Runtime, func(plan *archive.Plan, _ archive.Window) (bool, error) {
-		sections := slices.Concat(plan.Full, plan.Changes)
-		if r.config.Options.Tenant != "" {
-			sections = tenantSet{uint64(keyspace.CatalogTenant), r.tenants[0].Id}.selectSections(sections)
+	isSelected := func(*wire.Section) bool { return true }
+	if r.config.Options.Tenant != "" {
+		isSelected = tenantSet{uint64(keyspace.CatalogTenant), r.tenants[0].Id}.overlapsSection
+	}
+	if !r.source.Covers(keyspace.Span{}) { // The tenant's timestamp is beyond the windows of all keys.
+		if err := r.verifySections(ctx, &r.source.SectionList, isSelected); err != nil {
+			return err
 		}
-		return true, r.verifySections(ctx, sections)
+	}
+	return classifyArchiveError(opened.VisitGenerations(ctx, r.config.Runtime, func(plan *archive.Plan, _ archive.Window) (bool, error) {
+		return true, r.verifySections(ctx, &plan.SectionList, isSelected)
 	}))
 }
 
-func (r *Run) verifySections(ctx context.Context, sections []*wire.Section) error {
-	runs := divideByReadCost(sections, chooseTaskCost(sections, computeReadCost))
-	r.startTasks(len(runs), 0)
-	return runUntilError(ctx, r.config.Runtime, len(runs), r.config.Executor.GetConcurrency(), func(ctx context.Context, index int) error {
-		return r.runTask(ctx, index, &wire.RestoreTask{Url: r.config.Options.Url, Sections: runs[index]})
-	})
+// verifySections counts the tasks of each batch anew.
+func (r *Run) verifySections(ctx context.Context, sections *archive.SectionList, isSelected func(*wire.Section) bool) error {
+	return classifyArchiveError(sections.VisitBatches(ctx, isSelected, func(batch []*wire.Section) error {
+		var cost int64
+		for _, section := range batch {
+			cost += computeReadCost(section)
+		}
+		runs := divideByReadCost(batch, max(cost/maxTaskCount, minTaskCost))
+		r.startTasks(len(runs), 0)
+		return runUntilError(ctx, r.config.Runtime, len(runs), r.config.Executor.GetConcurrency(), func(ctx context.Context, index int) error {
+			return r.runTask(ctx, index, &wire.RestoreTask{Url: r.config.Options.Url, Sections: runs[index]})
+		})
+	}))
 }
 
 // writeData leaves the session above all writes, also those of earlier processes.
@@ -43,8 +55,14 @@ func (r *Run) writeData(ctx context.Context) error {
 		return nil
 	}
 	tenants, targetID := newTenantSet(r.tenants), keyspace.TenantID(r.GetProgress().TenantId)
-	full, changes := tenants.selectSections(r.source.Full), tenants.selectSections(r.source.Changes)
-	tasks := planTasks(tenants.getSpan(), full, changes, chooseTaskCost(slices.Concat(full, changes), computeWriteCost))
+	var tasks []*plannedTask
+	sections, err := r.source.Select(ctx, tenants.overlapsSection)
+	if err == nil {
+		tasks, err = planTasks(ctx, tenants.getSpan(), sections, minTaskCost)
+	}
+	if err != nil {
+		return classifyArchiveError(err)
+	}
 	checksum := xxhash.New()
 	for _, planned := range tasks {
 		fmt.Fprintf(checksum, "%x ", []byte(planned.span.Start))
@@ -66,11 +84,13 @@ func (r *Run) writeData(ctx context.Context) error {
 		return progress.CompletedTasks[planned.index/8]&(1<<(planned.index%8)) != 0
 	})
 	r.config.Printf("Writing the state at timestamp %s", archive.FormatTimestamp(r.source.Timestamp))
-	err := runUntilError(ctx, r.config.Runtime, len(tasks), concurrency, func(ctx context.Context, index int) error {
-		return r.runTask(ctx, tasks[index].index, r.encodeTask(tasks[index], tenants, progress))
+	err = visitTaskBatches(ctx, tasks, sections, func(batch []*plannedTask) error {
+		return runUntilError(ctx, r.config.Runtime, len(batch), concurrency, func(ctx context.Context, index int) error {
+			return r.runTask(ctx, batch[index].index, r.encodeTask(batch[index], tenants, progress))
+		})
 	})
 	r.config.Session.Observe(hlc.Timestamp(r.GetProgress().Totals.GetTimestamp()))
-	return err
+	return classifyArchiveError(err)
 }
 
 // translateKey returns key in the tenant with targetID, unless that is 0.

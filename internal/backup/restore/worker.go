@@ -24,6 +24,8 @@ const (
 	minTaskBytes, minConcurrency = 16 << 20, 2
 	// minChangeBytes lets the simulator's nodes, which have no budget, merge changes in several passes.
 	minChangeBytes = 1 << 10
+	// minPlanBytes lets them read a plan in several passes too.
+	minPlanBytes = 16 << 10
 )
 
 // Worker runs the tasks that a node receives. It is safe for concurrent use.
@@ -39,9 +41,10 @@ type Worker struct {
 	tasks map[uint64]*workerTask
 }
 
-// NewWorker returns a worker whose tasks take about memoryBytes, and end with ctx.
+// NewWorker returns a worker whose tasks take about memoryBytes, and end with ctx. The plan of a job on its Node takes as much.
 func NewWorker(ctx context.Context, node Node, group *task.Group, memoryBytes int) *Worker {
 	concurrency := min(max(memoryBytes/minTaskBytes, minConcurrency), LoaderConcurrency)
+	node.planBytes = max(memoryBytes, minPlanBytes)
 	return &Worker{
 		Node: node, ctx: ctx, group: group, pool: task.NewPool(group, concurrency), tasks: map[uint64]*workerTask{},
 		changeBytes: max(memoryBytes/concurrency-minTaskBytes/2, minChangeBytes),

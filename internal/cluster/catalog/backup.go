@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/base/clusterversion"
 	"github.com/driftproof/driftproof/internal/base/hlc"
@@ -23,11 +24,20 @@ var errBackupDuringRestore = wire.Errorf(wire.Code_CODE_CONDITION_FAILED,
 // maxOwnUntilCount bounds the root. A manifest that arrives after so many later rounds have failed stops the backup until its next start.
 const maxOwnUntilCount = 32
 
+// resumeMargin is the time for the first upload after an outage of the store, with the delay of its retry.
+const resumeMargin = 5 * time.Second
+
 // GetBackup returns the record as of the last commit, or nil. The caller must not modify it.
 func (c *Catalog) GetBackup() *wire.BackupRecord { return c.backup.Load() }
 
 // SuspendBackupHold lets the safe point pass the backup's hold while isSuspended is set.
 func (c *Catalog) SuspendBackupHold(isSuspended bool) { c.isBackupHoldSuspended.Store(isSuspended) }
+
+// BackupDelay is how far the backup's hold has kept the safe point behind the retention.
+type BackupDelay struct{ Duration, Retention time.Duration }
+
+// GetBackupDelay returns that of the last advance of the safe point, or nil before the first.
+func (c *Catalog) GetBackupDelay() *BackupDelay { return c.backupDelay.Load() }
 
 // CheckBackupStart reports why no backup to url can start. record may be nil.
 func CheckBackupStart(record *wire.BackupRecord, active clusterversion.Version, url string) error {
@@ -42,7 +52,7 @@ func CheckBackupStart(record *wire.BackupRecord, active clusterversion.Version, 
 }
 
 // BackupStart returns the complete settings of a start, given the record in its transaction, which may be nil.
-// The backup continues from storedUntil, the end of the store's newest manifest.
+// The backup continues from storedUntil, the timestamp of the round of the store's newest manifest.
 type BackupStart func(*wire.BackupRecord) (settings *wire.BackupSettings, storedUntil uint64, err error)
 
 // ChangeBackup starts the backup, or stops it if start is nil. It applies the request once.
@@ -75,7 +85,7 @@ func (c *Catalog) ChangeBackup(ctx context.Context, origin Origin, start BackupS
 			t.addOwnUntil(record, storedUntil)
 			if !record.IsRunning {
 				record.StartedAt, record.HoldRunningNs = uint64(t.readAt), t.root.RunningNs
-				record.Hold = min(record.StartedAt, cmp.Or(record.FlushedUntil, record.StartedAt))
+				record.Hold = min(record.StartedAt, cmp.Or(record.FlushedUntil, record.StartedAt), cmp.Or(record.Hold, record.StartedAt))
 			}
 			record.Version, record.IsRunning, record.Settings = record.Version+1, true, settings
 		case record != nil:
@@ -97,7 +107,7 @@ type BackupRound struct {
 	FollowsRestore bool
 }
 
-// BeginBackupRound returns a fresh timestamp of the catalog, which must be the until of the round's manifest (P5).
+// BeginBackupRound returns a fresh timestamp of the catalog, which must be that of the round's manifests (P5).
 // With movesHold, the backup needs no version before that.
 func (c *Catalog) BeginBackupRound(ctx context.Context, version uint64, movesHold bool) (BackupRound, error) {
 	var round BackupRound
@@ -126,18 +136,24 @@ func (t *transaction) addOwnUntil(record *wire.BackupRecord, until uint64) {
 	}
 }
 
-// RecordBackupProgress follows a durable manifest that ends at until. runningNs is that of its round, or 0 if the hold is to stay.
+// HoldSelector returns the successor of the backup's hold, for which max_lag starts again, or 0 if the hold is to stay.
+// isExpiring is set once max_lag has passed, after which the hold lasts for one more round.
+type HoldSelector func(hold hlc.Timestamp, isExpiring bool) hlc.Timestamp
+
+// RecordBackupProgress follows a durable manifest of the round with timestamp until.
 // It refuses a manifest that a copy of this cluster has written, or this cluster before a rollback of its disks.
-func (c *Catalog) RecordBackupProgress(ctx context.Context, version uint64, windows []*wire.BackupWindow, until hlc.Timestamp, runningNs int64) error {
-	return c.updateBackup(ctx, version, func(_ *transaction, record *wire.BackupRecord) error {
+func (c *Catalog) RecordBackupProgress(ctx context.Context, version uint64, windows []*wire.BackupWindow, until hlc.Timestamp, selectHold HoldSelector) error {
+	return c.updateBackup(ctx, version, func(t *transaction, record *wire.BackupRecord) error {
 		// safeguard: P5-own-history
 		if uint64(until) > record.FlushedUntil && len(record.OwnUntils) > 0 && !slices.Contains(record.OwnUntils, uint64(until)) {
 			return fmt.Errorf("the store has manifests up to timestamp %d from another history of this cluster: a clone, or this one before a rollback of its disks; "+
 				"start the backup with another prefix, or repeat 'driftproof backup start' once no clone uses this one", until)
 		}
 		record.OwnUntils = slices.DeleteFunc(slices.Clone(record.OwnUntils), func(other uint64) bool { return other < uint64(until) })
-		if record.Windows, record.FlushedUntil = windows, max(record.FlushedUntil, uint64(until)); runningNs != 0 {
-			record.Hold, record.HoldRunningNs = uint64(until), runningNs
+		record.Windows, record.FlushedUntil = windows, max(record.FlushedUntil, uint64(until))
+		isExpiring := t.root.RunningNs-record.HoldRunningNs > record.Settings.MaxLagNs
+		if hold := selectHold(hlc.Timestamp(record.Hold), isExpiring); hold != 0 {
+			record.Hold, record.HoldRunningNs = uint64(hold), t.root.RunningNs
 		}
 		return nil
 	})
@@ -159,8 +175,10 @@ func (c *Catalog) updateBackup(ctx context.Context, version uint64, update func(
 // limitToBackup lowers a target of the safe point to the versions that the backup has yet to upload (P3).
 func (t *transaction) limitToBackup(target hlc.Timestamp) hlc.Timestamp {
 	record := t.root.Backup
+	// An outage may begin a flush interval after the last progress.
+	timeoutNs := record.GetSettings().GetMaxLagNs() + record.GetSettings().GetFlushIntervalNs() + int64(resumeMargin)
 	// safeguard: P3-max-lag, P3-low-disk
-	if !record.GetIsRunning() || t.root.RunningNs-record.HoldRunningNs > record.Settings.MaxLagNs || t.catalog.isBackupHoldSuspended.Load() {
+	if !record.GetIsRunning() || t.root.RunningNs-record.HoldRunningNs > timeoutNs || t.catalog.isBackupHoldSuspended.Load() {
 		return target
 	}
 	// safeguard: P3-hold

@@ -75,6 +75,7 @@ type Catalog struct {
 	// backup is the root's too.
 	backup                atomic.Pointer[wire.BackupRecord]
 	isBackupHoldSuspended atomic.Bool
+	backupDelay           atomic.Pointer[BackupDelay]
 }
 
 // Acquire takes over the catalog for the leader of term: once it returns, no earlier controller

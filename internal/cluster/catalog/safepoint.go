@@ -69,7 +69,10 @@ func (c *Catalog) AdvanceSafePoint(ctx context.Context, reportedTime hlc.Timesta
 		}
 		t.root.AdvancedAtNs = t.root.RunningNs
 		samples := t.addSample(reportedTime)
-		target := t.limitToBackup(t.limitToRestore(samples.findCutoff(time.Duration(t.getSettings().RetentionNs))))
+		retention := time.Duration(t.getSettings().RetentionNs)
+		cutoff := t.limitToRestore(samples.findCutoff(retention))
+		target := t.limitToBackup(cutoff)
+		c.backupDelay.Store(&BackupDelay{Duration: max(cutoff.Sub(max(target, hlc.Timestamp(safePoint.GetTimestamp()))), 0), Retention: retention})
 		next := computeSafePoint(safePoint, target, append(t.expireSnapshots(), t.listRestoreHolds()...))
 		t.addRetentionHolds(safePoint, next, samples)
 		if safePoint == nil || next.Timestamp != safePoint.Timestamp || !slices.EqualFunc(next.Holds, safePoint.Holds, isHoldEqual) ||

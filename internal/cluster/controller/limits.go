@@ -19,6 +19,7 @@ type limitTable struct {
 	fullTenants *wire.FullTenants
 	// listsOverfull is set once clusterversion.Guarded is active.
 	listsOverfull bool
+	allowance     quotaAllowance
 }
 
 type nodeDemand struct {

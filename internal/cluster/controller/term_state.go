@@ -139,6 +139,7 @@ func (s *termState) advanceSafePoint(ctx context.Context) error {
 	if err == nil {
 		s.advanceStartedAt.Store(int64(startedAt))
 		s.cluster.setSafePoint(safePoint)
+		s.limits.recordBackupDelay(s.catalog.GetBackupDelay(), s.config.Runtime.Now())
 	} else if ctx.Err() != nil {
 		s.advanceBackoff.Double()
 	}

@@ -89,18 +89,46 @@ func (c *Cluster) CheckBackup(at hlc.Timestamp) *BackupState {
 	require.NoError(c, err, "timestamp %d is in a window, and cannot be restored", at)
 	c.counts["backup checked at a timestamp"]++
 	for _, tenant := range state.Tenants {
-		// The scan counts as begun before any watermark has passed it.
-		r := &history.Record{
-			Kind: history.KindScan, Tenant: keyspace.TenantID(tenant.Id), At: at, Timestamp: at, Invoked: history.Time(startTime), Returned: c.Now(), Detail: &history.Detail{},
-		}
-		for _, item := range state.Items {
-			if item.TenantId == tenant.Id {
-				r.Items = append(r.Items, history.Item{Key: string(item.Key), Timestamp: hlc.Timestamp(item.Timestamp), Digest: history.ComputeDigest(item.Value)})
-			}
-		}
-		c.records = append(c.records, r)
+		c.recordBackupScan(tenant, at, state.Items)
 	}
 	return state
+}
+
+func (c *Cluster) recordBackupScan(tenant *wire.Tenant, at hlc.Timestamp, items []*wire.Item) {
+	// The scan counts as begun before any watermark has passed it.
+	r := &history.Record{
+		Kind: history.KindScan, Tenant: keyspace.TenantID(tenant.Id), At: at, Timestamp: at, Invoked: history.Time(startTime), Returned: c.Now(), Detail: &history.Detail{},
+	}
+	for _, item := range items {
+		if item.TenantId == tenant.Id {
+			r.Items = append(r.Items, history.Item{Key: string(item.Key), Timestamp: hlc.Timestamp(item.Timestamp), Digest: history.ComputeDigest(item.Value)})
+		}
+	}
+	c.records = append(c.records, r)
+}
+
+// checkTenantWindows is CheckBackup at the newest timestamp of each tenant.
+func (c *Cluster) checkTenantWindows() {
+	ctx, runtime, source := context.Background(), task.System{}, c.ObjectStore.GetArchive()
+	readTenants := func(spans ...keyspace.Span) (*archive.Plan, []*wire.Tenant) {
+		plan, err := source.PlanSpans(ctx, runtime, 0, append(spans, keyspace.TenantSpan(keyspace.CatalogTenant)))
+		require.NoError(c, err)
+		catalog, err := source.ReadCatalog(ctx, runtime, plan)
+		require.NoError(c, err)
+		return plan, catalog.Tenants
+	}
+	_, newest := readTenants()
+	for _, tenant := range newest {
+		span := keyspace.TenantSpan(keyspace.TenantID(tenant.Id))
+		if plan, tenants := readTenants(span); slices.ContainsFunc(tenants, func(other *wire.Tenant) bool { return other.Id == tenant.Id }) {
+			items, err := source.ReadState(ctx, runtime, plan, span)
+			require.NoError(c, err)
+			c.recordBackupScan(tenant, plan.Timestamp, items)
+			if !plan.Covers(keyspace.Span{}) {
+				c.counts["tenant checked beyond the window"]++
+			}
+		}
+	}
 }
 
 // tenantSample is the source's list of tenants at one timestamp.
@@ -221,6 +249,9 @@ func (s *backupSwarm) checkWindows() {
 	if len(windows) > 1 { // With a short keep, pruning removes the earlier window before the run ends.
 		s.counts["gap in the backup"]++
 	}
+	if latest.RoundUntil != 0 && len(windows) > 0 {
+		s.checkTenantWindows()
+	}
 	for _, window := range windows {
 		require.NotNil(s, s.CheckBackup(drawElement(s.random, window.From, window.Until)))
 	}
@@ -245,7 +276,7 @@ func TestBackupSeeds(t *testing.T) {
 	if *seedCount > 0 || isQuickRun() {
 		return
 	}
-	for _, name := range []string{"backup checked at a timestamp", "backup checked after pruning", "gap in the backup", "split", "merge", "tenant deleted"} {
+	for _, name := range []string{"backup checked at a timestamp", "backup checked after pruning", "gap in the backup", "tenant checked beyond the window", "split", "merge", "tenant deleted"} {
 		require.NotZero(t, totals[name], "no seed had the event %q", name)
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/driftproof/driftproof/client"
+	"github.com/driftproof/driftproof/internal/backup/archive"
 	"github.com/driftproof/driftproof/internal/backup/restore"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -91,7 +92,7 @@ func (s *Source) fillPlan(source *restore.Source, lastSkipped map[client.TenantI
 			}
 		}
 	}
-	slices.SortFunc(source.Full, func(a, b *wire.Section) int { return slices.Compare(a.FirstKey, b.FirstKey) })
+	archive.SortByFirstKey(source.Full)
 }
 
 // readSection gives each item its backup's number as the timestamp, because a later backup wins even after a rollback.
