@@ -29,7 +29,7 @@ func newBackupStartCommand() *cobra.Command {
 	}
 	flushInterval := addDuration("flush-interval", "time between uploads of the changes", coordinator.DefaultFlushInterval)
 	keep := addDuration("keep", "how long a moment stays restorable; older objects are deleted", coordinator.DefaultKeep)
-	maxLag := addDuration("max-lag", "how long cleanup waits for versions that have not been uploaded", coordinator.DefaultMaxLag)
+	maxLag := addDuration("max-lag", "how long cleanup waits for a backup that makes no progress", coordinator.DefaultMaxLag)
 	isConfirmed := command.Flags().Bool("delete-old-versions", false, "confirm a lower --keep, which cannot be undone")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		return flags.runBackupCall(command, func(cluster *client.Client, ctx context.Context) (client.BackupStatus, error) {

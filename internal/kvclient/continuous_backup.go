@@ -16,7 +16,7 @@ type BackupConfig struct {
 	FlushInterval time.Duration
 	// Keep is how long a timestamp stays restorable: 48 hours by default.
 	Keep time.Duration
-	// MaxLag is how long cleanup waits for versions that have not been uploaded: an hour by default.
+	// MaxLag is how long cleanup waits for a backup that makes no progress: an hour by default.
 	MaxLag time.Duration
 	// DeletesOldVersions confirms a shorter Keep, which deletes the older part of the backup permanently. It is false in a status.
 	DeletesOldVersions bool

@@ -7046,7 +7046,7 @@ type StartBackupRequest struct {
 	FlushInterval *string `protobuf:"bytes,2,opt,name=flush_interval,json=flushInterval,proto3,oneof" json:"flush_interval,omitempty"`
 	// How long a timestamp stays restorable: 48h at first.
 	Keep *string `protobuf:"bytes,3,opt,name=keep,proto3,oneof" json:"keep,omitempty"`
-	// How long cleanup waits for versions that have not been uploaded: 1h at first.
+	// How long cleanup waits for a backup that makes no progress: 1h at first.
 	MaxLag *string `protobuf:"bytes,4,opt,name=max_lag,json=maxLag,proto3,oneof" json:"max_lag,omitempty"`
 	// Confirms a shorter keep, which deletes the older part of the backup permanently. Without it, that fails with condition_failed.
 	DeleteOldVersions bool `protobuf:"varint,5,opt,name=delete_old_versions,json=deleteOldVersions,proto3" json:"delete_old_versions,omitempty"`
