@@ -89,6 +89,9 @@ func (m *multiGet) readCurrent(ctx context.Context, view readView) *wire.Respons
 	startedAt, needsCheck := m.db.runtime.Now(), true
 	if view.at == 0 {
 		round, err := m.visitShards(ctx, view, nil)
+		if err == nil && round.responseCount == 1 && round.hasLocks { // They may be on other keys.
+			round, err = m.visitShards(ctx, view, &keyCheck{})
+		}
 		if err != nil {
 			return wire.ErrorResponse(err)
 		}

@@ -1750,7 +1750,7 @@ type Response struct {
 	ExpiresAt uint64 `protobuf:"fixed64,450,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
 	// The result of a transaction is that of an earlier attempt, and has no items.
 	IsRepeated bool `protobuf:"varint,500,opt,name=is_repeated,json=isRepeated,proto3" json:"is_repeated,omitempty"`
-	// A timestamp read has met write locks of its tenant (T14).
+	// A timestamp read has met write locks on its checked_keys or, without any, in its tenant (T13).
 	HasWriteLocks bool `protobuf:"varint,501,opt,name=has_write_locks,json=hasWriteLocks,proto3" json:"has_write_locks,omitempty"`
 	// CODE_OVERLOADED concerns only the locked keys, and says nothing about the load of the node.
 	IsLockTimeout bool `protobuf:"varint,502,opt,name=is_lock_timeout,json=isLockTimeout,proto3" json:"is_lock_timeout,omitempty"`

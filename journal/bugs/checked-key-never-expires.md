@@ -6,6 +6,8 @@ Found by an independent model: thousands of transactions passed the check of a l
 
 **Fix.** A locked expiry becomes a call of its own, which queues for the key like any write, outside the batches. If its deadline passes, it returns to the schedule.
 
-**Test.** `TestKeyExpiresWhileTransactionsCheckIt`.
+An independent model found that such a returned expiry was then dropped, for 21 of 23 counters: it carries the batch's latest time, and a newer version with any other time counted as an overwrite. Only a later expiry, or none, does now.
+
+**Tests.** `TestKeyExpiresWhileTransactionsCheckIt` and `TestCounterExpiresAfterALockThatOutlastsItsDelete`.
 
 **Cost.** Later transactions on the key wait for the tombstone.

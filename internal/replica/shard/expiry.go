@@ -225,7 +225,7 @@ func (r *Replica) continueExpiryScan() {
 func (r *Replica) isKnownObsolete(expiry mvcc.Expiry) bool {
 	version, isCached := r.host.Cache().findVersion(r.leader.evaluator.cacheOwner, expiry.Key.Tenant(), expiry.Key.UserKey(), hlc.Max)
 	// safeguard: E1-fenced-tenant
-	return r.fences[expiry.Key.Tenant()] != nil || (isCached && version.Timestamp > expiry.Version && (version.Deleted || version.ExpiresAt != expiry.ExpiresAt))
+	return r.fences[expiry.Key.Tenant()] != nil || (isCached && version.Timestamp > expiry.Version && (version.Deleted || version.ExpiresAt == 0 || version.ExpiresAt > expiry.ExpiresAt))
 }
 
 // continueExpiryBatch queues the deletes as a write, so they wait for the ceiling, a split or a merge like any other.

@@ -124,7 +124,7 @@ type Call struct {
 	// isGranted is set while the call is evaluated after its wait for locks.
 	isGranted  bool
 	isFinished bool
-	// hasMetLocks is set if the tenant had write locks when the call, a timestamp read, took its timestamp.
+	// hasMetLocks is set if its checked keys, or else its tenant, had write locks when the call, a timestamp read, took its timestamp.
 	hasMetLocks bool
 	// rangeCheck is nil unless the call is a transaction whose ranges have been searched, or are.
 	rangeCheck *rangeCheck

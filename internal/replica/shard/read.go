@@ -113,12 +113,16 @@ func (r *Replica) admitRead(call *Call) {
 	if !ok {
 		return
 	}
-	if request.Operation == wire.Operation_OPERATION_SCAN && request.At == 0 && l.locks.blocksRead(r.newRead(call, timestamp)) {
-		l.scannedUntil = timestamp
-	}
-	call.hasMetLocks = request.Operation == wire.Operation_OPERATION_READ_TIMESTAMP && l.locks.hasWriteLocks(call.tenant())
 	r.updateWriteHold(call)
 	read := r.newRead(call, timestamp)
+	switch {
+	case len(request.CheckedKeys) > 0:
+		call.hasMetLocks = l.locks.blocksRead(read)
+	case request.Operation == wire.Operation_OPERATION_READ_TIMESTAMP:
+		call.hasMetLocks = l.locks.hasWriteLocks(call.tenant())
+	case request.Operation == wire.Operation_OPERATION_SCAN && request.At == 0 && l.locks.blocksRead(read):
+		l.scannedUntil = timestamp
+	}
 	// safeguard: pending-write-wait
 	if awaited := r.findAwaitedProposal(&read); awaited != nil {
 		awaited.reads = append(awaited.reads, read)

@@ -229,3 +229,42 @@ func TestSlowLockBlocksNoOtherKeyOfAWaitingTransaction(t *testing.T) {
 		}, kvclient.Transaction{Items: makePuts("y")}), time.Second)
 	})
 }
+
+// The batch also has a later expiry, and two versions of the counter.
+func TestCounterExpiresAfterALockThatOutlastsItsDelete(t *testing.T) {
+	runTwoPhase(t, twoPhaseConfig, func(f *twoPhaseFixture) {
+		expiry := f.Now().Add(2 * time.Second).Timestamp()
+		for index, key := range []string{"z", "y"} {
+			write := kvclient.Write{Key: []byte(key), Value: []byte("0"), Expiry: kvclient.Expiry{At: kvclient.Explicit(expiry.Add(time.Duration(index) * time.Millisecond))}}
+			_, err := f.openTenant().Write(context.Background(), write)
+			require.NoError(f, err)
+		}
+		for range 3 {
+			_, err := f.transact(kvclient.Transaction{Items: []kvclient.TransactionItem{makeAddition("z", 1, nil)}})
+			require.NoError(f, err)
+		}
+		a := f.prepareBoth()
+		f.Sleep(4*time.Second + wire.DefaultTimeout)
+		a.resolve("z", 0)
+		a.resolve("a", 0)
+		f.requireExpiry("z")
+	})
+}
+
+func TestLockOnAnotherKeyMakesNoMultiGetOfOneShardRepeat(t *testing.T) {
+	runTwoPhase(t, twoPhaseConfig, func(f *twoPhaseFixture) {
+		a, reader, getCount := f.prepareBoth(), f.client.clone(), 0
+		reader.InterceptResponse = func(request *wire.Request, _ *wire.Response) bool {
+			if request.Operation == wire.Operation_OPERATION_GET {
+				if getCount++; getCount == 1 {
+					f.put("y")
+				}
+			}
+			return true
+		}
+		_, err := reader.openTenant(f.tenant).MultiGet(context.Background(), [][]byte{[]byte("y"), []byte("z1")}, kvclient.ReadOptions{})
+		require.NoError(f, err)
+		require.Equal(f, 2, getCount, "a lock on another key made a multi-get repeat")
+		a.mustCommit()
+	})
+}
