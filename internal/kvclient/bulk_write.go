@@ -83,7 +83,22 @@ func (w *bulkWrite) divideWrites(ctx context.Context, indexes []int) (parts [][]
 	return parts
 }
 
+// sendPart repeats the imported writes that a concurrent one has displaced. That may have depended on the old value, so it cannot count as the later.
 func (w *bulkWrite) sendPart(ctx context.Context, indexes []int) {
+	skipped := w.sendWrites(ctx, indexes)
+	if len(skipped) == 0 || !w.writes[skipped[0]].IsImported {
+		return
+	}
+	for deadline := w.tenant.session.db.runtime.Now().Add(wire.DefaultTimeout); len(skipped) > 0; skipped = w.sendWrites(ctx, skipped) {
+		if w.tenant.session.db.runtime.Now().After(deadline) {
+			w.recordFailure(skipped, wire.Errorf(wire.Code_CODE_UNAVAILABLE, "other clients wrote key %.128q during each attempt for %v", w.writes[skipped[0]].Key, wire.DefaultTimeout))
+			return
+		}
+	}
+}
+
+// sendWrites returns the indexes of the writes that KeepsLaterWrites has skipped.
+func (w *bulkWrite) sendWrites(ctx context.Context, indexes []int) (skipped []int) {
 	t := w.tenant
 	var leaders leaderSummary
 	// The first attempt is then above every acknowledged write, so the shard keeps only those that are concurrent or later.
@@ -91,7 +106,7 @@ func (w *bulkWrite) sendPart(ctx context.Context, indexes []int) {
 		var err error
 		if leaders, err = t.session.describeLeaders(ctx, makeInclusiveSpan(t.pinnedID, first.Key, last.Key)); err != nil {
 			w.recordFailure(indexes, err)
-			return
+			return nil
 		}
 	}
 	storage, steps := make([]wire.TransactionStep, len(indexes)), make([]*wire.TransactionStep, len(indexes))
@@ -113,11 +128,15 @@ func (w *bulkWrite) sendPart(ctx context.Context, indexes []int) {
 		})
 		if _, err := t.finishWrite(response); err != nil {
 			w.recordFailure(indexes, err)
-			return
+			break
 		}
 		w.recordUnmatched(int(response.UnmatchedCount))
+		for _, position := range response.SkippedIndexes {
+			skipped = append(skipped, indexes[position])
+		}
 		indexes, steps = indexes[response.ItemCount:], steps[response.ItemCount:]
 	}
+	return skipped
 }
 
 func (w *bulkWrite) sendSingle(ctx context.Context, index int) {

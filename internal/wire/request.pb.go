@@ -1740,6 +1740,8 @@ type Response struct {
 	Poll           *PollResult `protobuf:"bytes,400,opt,name=poll,proto3" json:"poll,omitempty"`
 	Evidence       *Evidence   `protobuf:"bytes,401,opt,name=evidence,proto3" json:"evidence,omitempty"`
 	UnmatchedCount uint64      `protobuf:"varint,150,opt,name=unmatched_count,json=unmatchedCount,proto3" json:"unmatched_count,omitempty"`
+	// The steps that keeps_later_writes has skipped.
+	SkippedIndexes []uint32 `protobuf:"varint,152,rep,packed,name=skipped_indexes,json=skippedIndexes,proto3" json:"skipped_indexes,omitempty"`
 	// Set in the response to a timestamp read once every node knows OPERATION_BULK_WRITE and Expiry.
 	AcceptsBulkWrites bool `protobuf:"varint,151,opt,name=accepts_bulk_writes,json=acceptsBulkWrites,proto3" json:"accepts_bulk_writes,omitempty"`
 	// Set once every node knows OPERATION_FENCE_ROLLBACKS.
@@ -1963,6 +1965,13 @@ func (x *Response) GetUnmatchedCount() uint64 {
 		return x.UnmatchedCount
 	}
 	return 0
+}
+
+func (x *Response) GetSkippedIndexes() []uint32 {
+	if x != nil {
+		return x.SkippedIndexes
+	}
+	return nil
 }
 
 func (x *Response) GetAcceptsBulkWrites() bool {
@@ -2482,7 +2491,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x05Route\x128\n" +
 	"\x05shard\x18\x01 \x01(\v2\".driftproof.internal.v1.DescriptorR\x05shard\x12$\n" +
 	"\x0eleader_node_id\x18\x02 \x01(\x04R\fleaderNodeId\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\xa7\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\xd1\n" +
 	"\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x120\n" +
@@ -2514,7 +2523,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x0ecomplete_since\x18H \x01(\x06H\x00R\rcompleteSince\x88\x01\x01\x127\n" +
 	"\x04poll\x18\x90\x03 \x01(\v2\".driftproof.internal.v1.PollResultR\x04poll\x12=\n" +
 	"\bevidence\x18\x91\x03 \x01(\v2 .driftproof.internal.v1.EvidenceR\bevidence\x12(\n" +
-	"\x0funmatched_count\x18\x96\x01 \x01(\x04R\x0eunmatchedCount\x12/\n" +
+	"\x0funmatched_count\x18\x96\x01 \x01(\x04R\x0eunmatchedCount\x12(\n" +
+	"\x0fskipped_indexes\x18\x98\x01 \x03(\rR\x0eskippedIndexes\x12/\n" +
 	"\x13accepts_bulk_writes\x18\x97\x01 \x01(\bR\x11acceptsBulkWrites\x127\n" +
 	"\x17accepts_rollback_fences\x18\xcc\x03 \x01(\bR\x15acceptsRollbackFences\x12 \n" +
 	"\vpassed_time\x18\xcd\x03 \x01(\x06R\n" +

@@ -50,10 +50,12 @@ func checkFullStop(t *testing.T, version clusterversion.Version, predecessor str
 		harness.RestartNodes(t, cluster, first)
 	}
 
+	require.ErrorContains(t, watchPut(t, cluster, func() {}), "need cluster version 4")
 	_, err := runCommand(t, current, addConnectionFlags(cluster, "cluster", "upgrade")...)
 	require.NoError(t, err)
 	require.EqualValues(t, clusterversion.GetSupported().Maximum, readStatus(t, cluster).ClusterVersion)
 	owner.RequireContents(t, first, 0, expected)
+	require.NoError(t, watchPut(t, cluster, func() { owner.PutKeys(t, first, "watched-", 1, 16) }), "a leader from before the upgrade starts a lineage")
 }
 
 // checkRestoreOfLaterBackups requires that legacy refuses only a backup with key groups.

@@ -66,10 +66,10 @@ func checkRollingUpgrade(t *testing.T, predecessor, successor string) {
 	u.restartInTurn(successor, last)
 	u.requireVersion(oldVersion)
 
-	require.NoError(t, u.watchLoad())
+	require.NoError(t, watchPut(t, cluster, func() {}))
 	require.NoError(t, u.runUpgradeCommand())
 	u.requireVersion(newVersion)
-	require.NoError(t, u.watchLoad())
+	require.NoError(t, watchPut(t, cluster, func() {}))
 	load.WaitForPuts(t, putsPerStep)
 	added, err := cluster.AddNodeWithBinary(t.Context(), successor)
 	require.NoError(t, err)
@@ -134,17 +134,18 @@ func (u *rollingUpgrade) requirePredecessorRefused(version uint32, nodes ...*loc
 	}
 }
 
-// watchLoad returns nil once a watch has delivered a put.
-func (u *rollingUpgrade) watchLoad() error {
-	ctx, cancel := context.WithTimeout(u.t.Context(), harness.WaitTimeout)
+// watchPut returns nil once a watch has delivered a put. It calls put after each other event.
+func watchPut(t *testing.T, cluster *localcluster.Cluster, put func()) error {
+	ctx, cancel := context.WithTimeout(t.Context(), harness.WaitTimeout)
 	defer cancel()
-	store, err := client.Connect(ctx, u.cluster.Endpoints())
-	require.NoError(u.t, err)
+	store, err := client.Connect(ctx, cluster.Endpoints())
+	require.NoError(t, err)
 	defer store.Close()
 	for event, err := range store.Watch(ctx, client.WatchQuery{StartTimeout: harness.WaitTimeout}) {
 		if err != nil || event.Type == client.EventPut {
 			return err
 		}
+		put()
 	}
 	return errors.New("the watch has ended")
 }

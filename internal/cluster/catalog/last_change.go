@@ -66,3 +66,15 @@ func (t *transaction) recordChange(changed subject) {
 		t.putResult(changed.makeKey(), &wire.ResultRecord{})
 	}
 }
+
+// checkTenantPrecedes refuses a request from before the creation of the tenant that it changes, if any. It named a predecessor.
+func (t *transaction) checkTenantPrecedes(origin Origin, request *wire.ChangeSettingsRequest) error {
+	id := max(request.GetLimit().GetTenantId(), request.GetLimits().GetTenantId(), request.GetTenantRetention().GetTenantId())
+	if id == 0 || origin.FirstAttempt == 0 {
+		return nil
+	}
+	if createdAt := t.getCommittedItem(makeIDKey(tenantPrefix, id)).GetTimestamp(); createdAt > uint64(origin.FirstAttempt) {
+		return wire.Errorf(wire.Code_CODE_STALE_ATTEMPT, "tenant %d was created after the first attempt, at timestamp %d", id, origin.FirstAttempt)
+	}
+	return nil
+}

@@ -85,3 +85,18 @@ func TestUnconfirmedChangeDoesNotLowerTheRetention(t *testing.T) {
 		require.EqualValues(f, 48*time.Hour, f.readSettings().RetentionNs)
 	})
 }
+
+// A node resolves a name when the request arrives.
+func TestLateSettingDoesNotReachALaterTenant(t *testing.T) {
+	runWithGuardedFixture(t, func(f *fixture) {
+		late := f.beginChange()
+		id := f.createTenant("acme").Id
+		for _, request := range []*wire.ChangeSettingsRequest{
+			{Change: &wire.ChangeSettingsRequest_Limits{Limits: &wire.LimitChange{TenantId: id, Rate: new(50.0)}}},
+			{Change: &wire.ChangeSettingsRequest_TenantRetention{TenantRetention: &wire.TenantRetentionChange{TenantId: id, DeleteOldVersions: true}}},
+		} {
+			requireCode(f, wire.Code_CODE_STALE_ATTEMPT, f.catalog.ChangeSettings(f.ctx, late, request))
+			require.NoError(f, f.catalog.ChangeSettings(f.ctx, f.beginChange(), request))
+		}
+	})
+}

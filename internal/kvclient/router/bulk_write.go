@@ -13,6 +13,7 @@ func (r *Router) DoBulkWrite(ctx context.Context, request *wire.Request) *wire.R
 	delivery := r.startLeaderDelivery(ctx, request, classDeduplicated)
 	defer delivery.close()
 	var itemCount, unmatchedCount uint64
+	var skippedIndexes []uint32
 	for {
 		response := delivery.run(ctx)
 		delivery.restartSearch()
@@ -20,11 +21,14 @@ func (r *Router) DoBulkWrite(ctx context.Context, request *wire.Request) *wire.R
 			return response
 		}
 		request.Steps = request.Steps[response.ItemCount:]
+		for _, index := range response.SkippedIndexes {
+			skippedIndexes = append(skippedIndexes, uint32(itemCount)+index)
+		}
 		itemCount, unmatchedCount = itemCount+response.ItemCount, unmatchedCount+response.UnmatchedCount
 		// An unresolved attempt may have preceded a split, and so have applied the steps of the next shard too.
 		// safeguard: bulk-write-remainder
 		if len(request.Steps) == 0 || !delivery.isUnresolved {
-			response.ItemCount, response.UnmatchedCount = itemCount, unmatchedCount
+			response.ItemCount, response.UnmatchedCount, response.SkippedIndexes = itemCount, unmatchedCount, skippedIndexes
 			return response
 		}
 		request.Key, request.After = request.Steps[0].Key, max(request.After, response.Timestamp)

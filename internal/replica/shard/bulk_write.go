@@ -32,6 +32,9 @@ func (r *Replica) evaluateBulkWrite(call *Call, p *proposal, timestamp hlc.Times
 		// safeguard: I1-concurrent-writes
 		if err == nil && !isApplied && (request.SkipsChangedKeys || request.KeepsLaterWrites) {
 			isApplied, err = l.evaluator.hasClientWriteAbove(tenant, step.Key, hlc.Timestamp(request.FirstAttempt))
+			if isApplied && request.KeepsLaterWrites {
+				response.SkippedIndexes = append(response.SkippedIndexes, uint32(index))
+			}
 		}
 		var refusal *wire.Response
 		if err == nil && !isApplied {

@@ -172,3 +172,33 @@ func TestImportReplacesEarlierWritesButNoLaterOne(t *testing.T) {
 		client.deleteUnrecordedTenant(tenant)
 	})
 }
+
+// The delete is conditional on the old version, so the import cannot be ordered before it.
+func TestRunningImportReplacesAConcurrentWrite(t *testing.T) {
+	runScenario(t, Config{Retention: time.Minute}, func(c *Cluster) {
+		client, other := c.NewClient(), c.NewClient()
+		tenant, ctx := client.MustCreateTenant("a"), context.Background()
+		client.MustSplit(tenant.ID, "m")
+		var writes []kvclient.Write
+		var expected []history.Item
+		for _, key := range []string{"a", "b", "c", "y", "z"} {
+			writes = append(writes, kvclient.Write{Key: []byte(key), Value: []byte("imported"), IsImported: true})
+			expected = append(expected, history.Item{Key: key, Digest: history.ComputeDigest([]byte("imported"))})
+		}
+		require.Zero(c, client.session.PinTenant(tenant).WriteBulk(ctx, writes))
+		remainingCount := 2
+		client.InterceptResponse = func(request *wire.Request, _ *wire.Response) bool {
+			if request.DescribesLeader && string(request.Key) < "m" && remainingCount > 0 {
+				remainingCount--
+				c.Sleep(5 * time.Millisecond)
+				other.session.Observe(c.Now().Add(100 * time.Millisecond).Timestamp())
+				_, err := other.session.PinTenant(tenant).Write(ctx, kvclient.Write{Key: []byte("b"), IsDelete: true})
+				require.NoError(c, err)
+			}
+			return true
+		}
+		require.Zero(c, client.session.PinTenant(tenant).WriteBulk(ctx, writes))
+		require.Equal(c, expected, other.listContent(tenant), "an import reported a write that it had skipped")
+		client.deleteUnrecordedTenant(tenant)
+	})
+}
