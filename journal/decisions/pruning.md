@@ -6,7 +6,9 @@
 **Design.** After 15 s of refusals, the follower asks its leader for the keys and timestamps of the shard's versions, a page at a time, and deletes its other versions by range deletions. That needs almost no space.
 The first deletion marks the replica as *pruned*, in the same batch. It then answers no request, sends no snapshot and takes no entry, until a differential snapshot replaces its state.
 
-It keeps its log, its vote and its binding, so it still counts for leases and elections. It is pruned only if it lacks a committed entry, so Raft cannot elect it, and a majority without it has everything that it has acknowledged.
+An orphaned span that awaits its snapshot is pruned in the same way.
+
+The replica keeps its log, its vote and its binding, so it still counts for leases and elections. It is pruned only if it lacks a committed entry, so Raft cannot elect it, and a majority without it has everything that it has acknowledged.
 Because the mark makes the data unusable, safety does not depend on which versions are deleted.
 
 **Options.** All were rejected on paper.

@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/base/clusterversion"
@@ -66,7 +67,7 @@ func (p *pruner) pruneShards() {
 	}
 }
 
-// pruneSpan prunes the replica of the refused shard, or else those in its span. After a missed split, the sender divides those keys differently.
+// pruneSpan prunes the replica of the refused shard, or else the replicas and orphaned spans in its span. After a missed split, the sender divides those keys differently.
 func (p *pruner) pruneSpan(refused shortage) error {
 	s, remaining := p.store, refused.shard.Span()
 	if owned := s.claims.get(refused.shard.ID()); owned != nil {
@@ -74,11 +75,10 @@ func (p *pruner) pruneSpan(refused shortage) error {
 	}
 	var cursor []byte
 	for {
-		claims := s.claims.listOverlapping(remaining)
-		if len(claims) == 0 {
+		local, isOrphaned := p.findFirstPart(remaining)
+		if local == nil {
 			return nil
 		}
-		local := claims[0].descriptor
 		span := local.Span().Intersect(remaining)
 		page, err := p.fetchVersions(refused.sender, &wire.VersionRequest{Key: span.Start, Cursor: cursor})
 		if err != nil {
@@ -87,10 +87,25 @@ func (p *pruner) pruneSpan(refused shortage) error {
 		if span = span.Intersect(page.State.Shard.Span()); span.IsEmpty() {
 			return errNotPrunable
 		}
-		if cursor, err = p.prunePage(refused.shard.ID(), local, span, page); err != nil {
+		plan, err := s.config.Engine.PlanPruning(span, page)
+		if err != nil {
 			return err
 		}
-		if cursor == nil {
+		if isOrphaned {
+			err = p.pruneOrphanedSpan(local, span, page.State, plan)
+		} else {
+			err = s.runForReplica(local, func(w *worker, slot *slot) error {
+				if !p.isPrunable(slot, refused.shard.ID(), page.State) {
+					return errNotPrunable
+				}
+				return w.pruneReplica(slot, plan)
+			})
+		}
+		// Every read steps over the range deletions in a memtable.
+		if err != nil || (!plan.IsEmpty() && !s.check(s.config.Engine.Flush())) {
+			return err
+		}
+		if cursor = plan.Cursor; cursor == nil {
 			if bytes.Equal(span.End, remaining.End) {
 				return nil
 			}
@@ -99,34 +114,60 @@ func (p *pruner) pruneSpan(refused shortage) error {
 	}
 }
 
-// prunePage returns the cursor of the next page, or nil at the end of span.
-func (p *pruner) prunePage(refusedID keyspace.ShardID, local *wire.Descriptor, span keyspace.Span, page *wire.VersionPage) (cursor []byte, err error) {
+// findFirstPart returns the descriptor of the first replica or orphaned span that overlaps span, or nil.
+func (p *pruner) findFirstPart(span keyspace.Span) (first *wire.Descriptor, isOrphaned bool) {
+	if claims := p.store.claims.listOverlapping(span); len(claims) > 0 {
+		first = claims[0].descriptor
+	}
+	for _, orphan := range p.store.orphanedSpans.list() {
+		if orphan.Shard.Span().Overlaps(span) && (first == nil || bytes.Compare(orphan.Shard.StartKey, first.StartKey) < 0) {
+			first, isOrphaned = orphan.Shard, true
+		}
+	}
+	return first, isOrphaned
+}
+
+// pruneOrphanedSpan frees span, a part of local that awaits the snapshot of source's shard (S9).
+func (p *pruner) pruneOrphanedSpan(local *wire.Descriptor, span keyspace.Span, source *wire.ShardState, plan *mvcc.Pruning) error {
 	s := p.store
-	plan, err := s.config.Engine.PlanPruning(span, page)
-	if err != nil {
-		return nil, err
+	if !isLaterShard(source, local) {
+		return errNotPrunable
+	} else if plan.IsEmpty() {
+		return nil
 	}
-	if err := s.runForReplica(local, func(w *worker, slot *slot) error {
-		if !p.isPrunable(slot, refusedID, page.State) {
-			return errNotPrunable
+	result := errNotPrunable
+	// An installation waits for this update, so it has a claim by now or still has its base.
+	err := s.updateOrphanedSpans(func(spans []*wire.ReplicaProgress) ([]*wire.ReplicaProgress, []keyspace.Span) {
+		index := slices.IndexFunc(spans, func(orphan *wire.ReplicaProgress) bool { return orphan.Shard == local })
+		if index < 0 || len(s.claims.listOverlapping(span)) > 0 {
+			return spans, nil
 		}
-		if plan.IsEmpty() {
-			return nil
+		next := slices.Clone(spans)
+		next[index] = next[index].CloneVT()
+		next[index].IsPruned = true
+		batch := s.config.Engine.NewBatch()
+		batch.PutOrphanedSpans(next)
+		batch.Prune(plan)
+		batch.YieldToImports(span)
+		if result = batch.Commit(); errors.Is(result, mvcc.ErrBaseInUse) || !s.check(result) {
+			return spans, nil
 		}
-		err := w.pruneReplica(slot, plan)
-		s.check(err)
-		return err
-	}); err != nil || plan.IsEmpty() {
-		return plan.Cursor, err
-	}
-	// Every read steps over the range deletions in a memtable.
-	err = s.config.Engine.Flush()
+		return next, nil
+	})
 	s.check(err)
-	return plan.Cursor, err
+	return errors.Join(err, result)
+}
+
+// isLaterShard reports whether source has committed an entry since a split or a merge that gave it keys of local.
+func isLaterShard(source *wire.ShardState, local *wire.Descriptor) bool {
+	return !source.IsPruned && source.Shard.Generation > local.Generation && consensus.HasAppliedEntry(source)
 }
 
 // pruneReplica commits a batch of its own, since an action that follows in this cycle may let another task install a snapshot.
 func (w *worker) pruneReplica(slot *slot, plan *mvcc.Pruning) error {
+	if plan.IsEmpty() {
+		return nil
+	}
 	batch := w.store.config.Engine.NewBatch()
 	if !slot.replica.State().IsPruned {
 		w.store.config.Logger.Warn("deleting removed versions from a replica without space to catch up", "shard", slot.id)
@@ -134,12 +175,14 @@ func (w *worker) pruneReplica(slot *slot, plan *mvcc.Pruning) error {
 		stored.State.IsPruned = true
 		batch.PutState(stored.State)
 		w.closeReplica(slot) // This ends the reads in progress.
-		if err := w.openReplica(slot, stored); err != nil {
+		if err := w.openReplica(slot, stored); !w.store.check(err) {
 			return err
 		}
 	}
 	batch.Prune(plan)
-	return batch.Commit()
+	err := batch.Commit()
+	w.store.check(err)
+	return err
 }
 
 // isPrunable reports whether the replica in slot is still paused, lacks an entry that source has committed, and will keep its span.
@@ -156,8 +199,8 @@ func (p *pruner) isPrunable(slot *slot, refusedID keyspace.ShardID, source *wire
 		if !slot.replica.Member.NeedsSnapshot(source) {
 			return false
 		}
-	// Another shard has these keys by a split or a merge that is not in the log, which the loop checks.
-	case source.Shard.Generation <= state.Shard.Generation || !consensus.HasAppliedEntry(source):
+	// The loop checks that the log lacks that split or merge.
+	case !isLaterShard(source, state.Shard):
 		return false
 	}
 	if lastIndex <= state.AppliedIndex {

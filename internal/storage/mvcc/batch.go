@@ -41,6 +41,7 @@ type Batch struct {
 	backlogUpdates backlogUpdates
 	purged         []keyspace.Span
 	pruned         []*Pruning
+	yieldedKeys    *keyRange
 	puts           prefixList
 	fileReferences valuefile.FileReferences
 	// dataBytes counts what Pebble stores of versions, and separatedBytes the values that it does not.
@@ -179,7 +180,9 @@ func (b *Batch) Commit() error {
 		return errors.Join(b.err, b.writes.Close())
 	}
 	commit := b.engine.commit
-	if len(b.purged)+len(b.pruned) > 0 {
+	if b.yieldedKeys != nil {
+		commit = func(writes *pebble.Batch) error { return b.engine.commitUnlessImported(writes, *b.yieldedKeys) }
+	} else if len(b.purged)+len(b.pruned) > 0 {
 		commit = b.engine.commitRemoval
 	}
 	if err := commit(b.writes); err != nil {

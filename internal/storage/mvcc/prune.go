@@ -144,3 +144,24 @@ func (b *Batch) Prune(plan *Pruning) {
 	b.deleteRanges(plan.ranges...)
 	b.pruned = append(b.pruned, plan)
 }
+
+// ErrBaseInUse ends a batch that has yielded to an import.
+var ErrBaseInUse = errors.New("an import compares with the versions that the batch would delete")
+
+// YieldToImports makes Commit return ErrBaseInUse, and write nothing, while a differential import of keys in span is in progress.
+func (b *Batch) YieldToImports(span keyspace.Span) {
+	b.yieldedKeys = new(makeSpanRange(tagVersion, span))
+}
+
+func (d *database) commitUnlessImported(batch *pebble.Batch, keys keyRange) error {
+	d.removalMutex.RLock()
+	defer d.removalMutex.RUnlock()
+	d.imports.mutex.RLock()
+	defer d.imports.mutex.RUnlock()
+	for _, base := range d.imports.bases {
+		if !base.keys.intersect(keys).isEmpty() {
+			return errors.Join(ErrBaseInUse, batch.Close())
+		}
+	}
+	return d.applyBatch(batch)
+}

@@ -73,3 +73,24 @@ func TestPruningRefusesAnInvalidPage(t *testing.T) {
 		require.ErrorContains(t, err, "is not a version")
 	}
 }
+
+func TestPruningYieldsToADifferentialImport(t *testing.T) {
+	f := newFixture(t, Options{ManualFlush: true})
+	state, keys := makeState(testShard, keyspace.FullSpan(), 1), makeTagRange(tagVersion)
+	f.put("key", 1, []byte("value"))
+	imported, err := f.NewFittingImport(StoredShard{State: state}, true)
+	require.NoError(t, err)
+	prune := func() error {
+		plan, err := f.PlanPruning(keyspace.FullSpan(), &wire.VersionPage{Start: keys.start, End: keys.end})
+		require.NoError(t, err)
+		batch := f.NewBatch()
+		batch.Prune(plan)
+		batch.YieldToImports(keyspace.FullSpan())
+		return batch.Commit()
+	}
+	require.ErrorIs(t, prune(), ErrBaseInUse)
+	require.NoError(t, imported.CheckBase())
+	imported.Abort()
+	require.NoError(t, prune())
+	require.Nil(t, f.get("key", 1))
+}

@@ -195,6 +195,24 @@ func TestPrunedReplicaAnswersNothingUntilItHasASnapshot(t *testing.T) {
 	})
 }
 
+func TestFullNodeFreesAnOrphanedSpanWhoseSnapshotDoesNotFit(t *testing.T) {
+	runScenario(t, makeTruncatingConfig(3), func(c *Cluster) {
+		client, tenant, lagging := isolateFollower(c)
+		client.MustSplit(tenant.ID, "j")
+		overwriteUntilTruncated(client, tenant)
+		c.HealNetwork()
+		for deadline := c.now + time.Minute; len(lagging.instance.components.Store.ListOrphanedSpans()) == 0; c.Sleep(100 * time.Microsecond) {
+			require.Less(c, c.now, deadline, "the node has installed no snapshot of the left half")
+		}
+		defer reportFreeSpace(lagging, 6<<20, 10<<20)()
+		c.Sleep(5 * time.Second)
+		require.Equal(c, 1, countStoredVersions(lagging, tenant, "key"))
+		require.True(c, client.Write(tenant, "key", Write{IsDelete: true}).IsServed())
+		require.True(c, isKeyRemovedWithin(lagging, tenant, "key", time.Minute))
+		require.Len(c, lagging.instance.components.Store.ListOrphanedSpans(), 1)
+	})
+}
+
 // One disk stays full for long enough that its replicas are pruned. A second one then fills, and at last a node is killed or loses its disk.
 func TestSeedsWithAFullDisk(t *testing.T) {
 	t.Parallel()
@@ -205,13 +223,11 @@ func TestSeedsWithAFullDisk(t *testing.T) {
 		config.NodeCount, config.LogRetention = 3, time.Duration(seed%2)*time.Minute
 		return runSwarm(config, seed, trace, func(s *swarm) {
 			full := s.drawNode()
-			// The node misses an overwrite in each tenant, which the watermark passes before the workers take snapshots.
-			for _, isFull := range []bool{false, true} {
-				full.SetDiskFull(isFull)
+			// The node misses the delete of a value that is worth pruning without free space. The watermark passes it before the workers take snapshots.
+			for _, write := range []Write{{PaddingBytes: 256 << 10}, {IsDelete: true}} {
+				full.SetDiskFull(write.IsDelete)
 				s.Sleep(time.Second)
-				for _, tenant := range s.tenants {
-					s.NewClient().Write(tenant, "overwritten", Write{})
-				}
+				s.NewClient().Write(s.tenants[0], "large", write)
 				s.Sleep(config.Retention + time.Second)
 			}
 			s.runMixedFaults(duration, nil)
