@@ -11,11 +11,15 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/kvclient/router"
 	"github.com/driftproof/driftproof/internal/rpc/batchwire"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
 const pendingWritesPollInterval = 10 * time.Millisecond
+
+// mayChangeState reports whether request counts as a write, as the deletion of a tenant or of a snapshot does.
+func mayChangeState(request *wire.Request) bool { return !router.IsReadOnly(request) }
 
 // pendingWrites tracks the attempts of one token's writes. It is safe for concurrent use.
 type pendingWrites struct {
@@ -63,7 +67,7 @@ func getAttemptTimeout(request *wire.Request) time.Duration {
 // trackWrites returns submit, which counts each request of a batch that has a write.
 func (p *Principal) trackWrites(submit batchwire.SubmitFunction) batchwire.SubmitFunction {
 	return func(requests []*wire.Request, respond func(*wire.Response)) {
-		if !slices.ContainsFunc(requests, (*wire.Request).IsWrite) {
+		if !slices.ContainsFunc(requests, mayChangeState) {
 			submit(requests, respond)
 			return
 		}

@@ -11,19 +11,29 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// writePaths start a put of principal, which ends with the result of handle.
+// writePaths start a write of principal, which ends with the result of handle.
 var writePaths = map[string]func(*Authenticator, *Principal, *wire.Request, func() *wire.Response){
-	"stream": func(a *Authenticator, principal *Principal, put *wire.Request, handle func() *wire.Response) {
-		a.GuardStream(context.Background(), principal, func(_ []*wire.Request, respond func(*wire.Response)) { respond(handle()) })([]*wire.Request{put}, func(*wire.Response) {})
+	"stream": func(a *Authenticator, principal *Principal, write *wire.Request, handle func() *wire.Response) {
+		a.GuardStream(context.Background(), principal, func(_ []*wire.Request, respond func(*wire.Response)) { respond(handle()) })([]*wire.Request{write}, func(*wire.Response) {})
 	},
-	"router": func(_ *Authenticator, principal *Principal, put *wire.Request, handle func() *wire.Response) {
+	"router": func(_ *Authenticator, principal *Principal, write *wire.Request, handle func() *wire.Response) {
 		caller := GuardedCaller{callerFunction(func(context.Context, *wire.Request) *wire.Response { return handle() })}
-		_, _ = caller.Call(WithPrincipal(context.Background(), principal), "", put)
+		_, _ = caller.Call(WithPrincipal(context.Background(), principal), "", write)
 	},
 }
 
 func TestRevocationIsConfirmedOnlyAfterTheWritesOfItsToken(t *testing.T) {
+	checkRevocationWaits(t, wire.TokenRole_TOKEN_ROLE_READ_WRITE, &wire.Tenant{Id: ownTenantID}, &wire.Request{Operation: wire.Operation_OPERATION_PUT, TenantId: ownTenantID})
+}
+
+func TestRevocationIsConfirmedOnlyAfterTheControlChangesOfItsToken(t *testing.T) {
+	deletion := &wire.ControlRequest{Operation: &wire.ControlRequest_DeleteTenant{DeleteTenant: &wire.DeleteTenantRequest{}}}
+	checkRevocationWaits(t, wire.TokenRole_TOKEN_ROLE_ADMIN, nil, &wire.Request{Operation: wire.Operation_OPERATION_CONTROL, Value: wire.Marshal(deletion)})
+}
+
+func checkRevocationWaits(t *testing.T, role wire.TokenRole, tenant *wire.Tenant, write *wire.Request) {
 	const timeout = 20 * time.Second
+	write.TimeoutMs = uint32(timeout.Milliseconds())
 	for name, sendWrite := range writePaths {
 		for nodeIndex := range 2 {
 			for _, test := range []struct {
@@ -40,10 +50,9 @@ func TestRevocationIsConfirmedOnlyAfterTheWritesOfItsToken(t *testing.T) {
 					authenticator := node.authenticator.Load()
 					principal, err := authenticator.Authenticate(t.Context(), nil, []string{"Bearer " + f.revokedSecret})
 					require.NoError(t, err)
-					principal.token.Role, principal.token.Tenant = wire.TokenRole_TOKEN_ROLE_READ_WRITE, &wire.Tenant{Id: ownTenantID}
-					put := &wire.Request{Operation: wire.Operation_OPERATION_PUT, TenantId: ownTenantID, TimeoutMs: uint32(timeout.Milliseconds())}
+					principal.token.Role, principal.token.Tenant = role, tenant
 					startedAt := time.Now()
-					go sendWrite(authenticator, principal, put, func() *wire.Response {
+					go sendWrite(authenticator, principal, write.CloneVT(), func() *wire.Response {
 						time.Sleep(test.duration)
 						return &wire.Response{Code: test.code}
 					})

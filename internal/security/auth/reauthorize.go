@@ -31,14 +31,14 @@ func (c GuardedCaller) Call(ctx context.Context, address string, request *wire.R
 	if principal == nil {
 		return c.Caller.Call(ctx, address, request)
 	}
-	if request.IsWrite() {
+	if mayChangeState(request) {
 		return c.callWrite(ctx, principal, address, request)
 	}
 	if err := principal.CheckValidity(); err != nil {
 		return wire.ErrorResponse(err), nil
 	}
 	response, err := c.Caller.Call(ctx, address, request)
-	if err == nil && router.IsReadOnly(request) {
+	if err == nil {
 		response = principal.reauthorizeRead(response)
 	}
 	return response, err
