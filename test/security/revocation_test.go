@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -170,7 +171,12 @@ func TestRevocationSurvivesRestartBesideOutdatedCatalogReplica(t *testing.T) {
 	require.NoError(t, majority[0].Restart())
 	require.NoError(t, majority[1].Restart())
 	f.waitForCode(restarted, valid, "ok")
-	require.Equal(t, unauthenticated, f.probeToken(restarted, revoked))
+	// The outdated copy suffices for the valid token, so the catalog may still lack a leader.
+	code := f.probeToken(restarted, revoked)
+	for deadline := time.Now().Add(testTimeout / 2); code == "unavailable" && time.Now().Before(deadline); code = f.probeToken(restarted, revoked) {
+		time.Sleep(pollInterval)
+	}
+	require.Equal(t, unauthenticated, code)
 }
 
 func TestIsolatedNodeStopsAcceptingARevokedToken(t *testing.T) {
