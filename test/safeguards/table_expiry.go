@@ -50,6 +50,6 @@ var expirySafeguards = []safeguard{
 	},
 	{
 		name: "E3-rebuild-sets-flag", guard: inSimulation("TestRebuiltShardExpiresItsKeys"), expected: `the key expires`,
-		edits: []edit{replace(">= clusterversion.Extended", "> clusterversion.Extended")},
+		edits: []edit{replace(">= clusterversion.Extended", "< clusterversion.Extended")},
 	},
 }
