@@ -40,11 +40,11 @@ groups:
           summary: "{{ $value }} replicas on {{ $labels.instance }} have no leader: it is cut off, or their shards have no majority."
           runbook: docs/runbook.md#a-lost-majority
       - alert: DriftproofShardsUnderReplicated
-        expr: driftproof_under_replicated_shards > 0
+        expr: max by (job) (driftproof_under_replicated_shards) > 0
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value }} shards that {{ $labels.instance }} leads have a voter that is down, behind, or cannot sync or grant."
+          summary: "{{ $value }} shards have too few voters, or one that is down, behind, or cannot sync or grant."
           runbook: docs/runbook.md#a-lost-node
       - alert: DriftproofClockUnhealthy
         expr: driftproof_clock_healthy == 0 and driftproof_ready == 1

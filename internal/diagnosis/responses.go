@@ -28,7 +28,7 @@ const (
 
 // IsFailure reports whether code means that the cluster could not serve a valid request.
 func IsFailure(code wire.Code) bool {
-	return code == wire.Code_CODE_DISK_FULL || wire.IsTransient(&wire.Error{Code: code})
+	return code == wire.Code_CODE_DISK_FULL || code.IsTransient()
 }
 
 // codeCount is above every wire.Code of this build.

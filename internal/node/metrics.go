@@ -56,7 +56,7 @@ func (c statsCollector) Collect(metrics chan<- prometheus.Metric) {
 		{"clock_correction_seconds", node.TimeCorrection.Seconds(), "The time that the node stamps with, less its clock."},
 		{"clock_skew_bound_seconds", current.maxClockSkew.Seconds(), "The node's --max-clock-skew."},
 		{"ceiling_headroom_seconds", node.CeilingHeadroom.Seconds(), "How far the lowest ceiling of the shards that the node leads is above the timestamps in use."},
-		{"under_replicated_shards", float64(node.UnderReplicatedCount), "Shards that this node leads, with a voter that is down, behind, or cannot sync or grant."},
+		{"under_replicated_shards", float64(node.UnderReplicatedCount), "Shards of the cluster with too few current voters, or 0 if this node does not run the controller."},
 		{"leaderless_replicas", float64(node.LeaderlessCount), "Replicas on this node that know no live leader."},
 		{"controller_active", encodeBool(node.IsControllerActive), "1 while this node leads the catalog and runs the controller."},
 		{"unavailable_shards", float64(node.UnavailableShardCount), "Shards of the cluster without a serving leader, or 0 if this node does not run the controller."},

@@ -91,8 +91,11 @@ func (r *Response) WithID(id uint64) *Response {
 }
 
 // IsTransient reports whether a repeat of the request may succeed. That includes an error without a code.
-func IsTransient(err error) bool {
-	switch CodeOf(err) {
+func IsTransient(err error) bool { return CodeOf(err).IsTransient() }
+
+// IsTransient is the function IsTransient for an error with code c.
+func (c Code) IsTransient() bool {
+	switch c {
 	case Code_CODE_UNAVAILABLE, Code_CODE_OUTCOME_UNKNOWN, Code_CODE_OVERLOADED, Code_CODE_CLOCK_SKEW, Code_CODE_CEILING_EXHAUSTED:
 		return true
 	default:

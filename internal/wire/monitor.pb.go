@@ -319,12 +319,14 @@ func (x *GetTenantRateRequest) GetTenantId() uint64 {
 type TenantLoad struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	TenantId uint64                 `protobuf:"varint,1,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
-	// Requests a second that reached a leader.
+	// Requests a second that reached a leader. In a status, it includes those that a rate limit refused.
 	RequestRate float32 `protobuf:"fixed32,2,opt,name=request_rate,json=requestRate,proto3" json:"request_rate,omitempty"`
 	// One replica's size on disk, with all versions.
 	SizeBytes uint64 `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	// Set only in a status. Empty if the tenant is deleted, or the catalog has not answered.
-	Name          string `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
+	Name string `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
+	// Set only in a status, for a tenant that was deleted after the controller had read its name.
+	IsDeleted     bool `protobuf:"varint,5,opt,name=is_deleted,json=isDeleted,proto3" json:"is_deleted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -385,6 +387,13 @@ func (x *TenantLoad) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *TenantLoad) GetIsDeleted() bool {
+	if x != nil {
+		return x.IsDeleted
+	}
+	return false
 }
 
 // Settings is the catalog's record of what an operator can change online.
@@ -1880,14 +1889,16 @@ const file_internal_wire_monitor_proto_rawDesc = "" +
 	"tenant_ids\x18\x01 \x03(\x04R\ttenantIds\x12.\n" +
 	"\x13overfull_tenant_ids\x18\x02 \x03(\x04R\x11overfullTenantIds\"3\n" +
 	"\x14GetTenantRateRequest\x12\x1b\n" +
-	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\"\x7f\n" +
+	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\"\x9e\x01\n" +
 	"\n" +
 	"TenantLoad\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12!\n" +
 	"\frequest_rate\x18\x02 \x01(\x02R\vrequestRate\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\x12\x12\n" +
-	"\x04name\x18\x04 \x01(\tR\x04name\"\x84\x02\n" +
+	"\x04name\x18\x04 \x01(\tR\x04name\x12\x1d\n" +
+	"\n" +
+	"is_deleted\x18\x05 \x01(\bR\tisDeleted\"\x84\x02\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12!\n" +
 	"\fretention_ns\x18\x02 \x01(\x03R\vretentionNs\x12:\n" +

@@ -12,9 +12,14 @@ func (r *ShardReplication) IsCurrent(node keyspace.NodeID) bool {
 	return slices.Contains(r.GetCurrentNodeIds(), uint64(node))
 }
 
-// HasMissingVoter reports whether some voter is not current.
-func (r *ShardReplication) HasMissingVoter() bool {
-	return slices.ContainsFunc(r.Route.Shard.Replicas, func(member *Replica) bool { return member.IsVoter() && !r.IsCurrent(member.Node()) })
+// FindFollowedLeader returns the live leader that the node's replica of shard follows, or 0.
+func (n *NodeReplication) FindFollowedLeader(shard keyspace.ShardID) keyspace.NodeID {
+	for _, leader := range n.FollowedLeaders {
+		if _, isFound := slices.BinarySearch(leader.ShardIds, uint64(shard)); isFound {
+			return keyspace.NodeID(leader.NodeId)
+		}
+	}
+	return 0
 }
 
 // GetLowestHeadroom returns the lowest ceiling headroom of the shards that the node leads, or fallback if there is none. n may be nil.

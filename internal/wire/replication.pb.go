@@ -78,8 +78,10 @@ type NodeReplication struct {
 	OtherShardIds []uint64 `protobuf:"varint,3,rep,packed,name=other_shard_ids,json=otherShardIds,proto3" json:"other_shard_ids,omitempty"`
 	// The nodes that share a shard with this one, and of which it has received no frame. Set only without ReplicationRequest.voter_node_id.
 	SilentNodeIds []uint64 `protobuf:"varint,5,rep,packed,name=silent_node_ids,json=silentNodeIds,proto3" json:"silent_node_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The live leaders of its other replicas, by ascending node_id. Set only without ReplicationRequest.voter_node_id.
+	FollowedLeaders []*FollowedLeader `protobuf:"bytes,6,rep,name=followed_leaders,json=followedLeaders,proto3" json:"followed_leaders,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NodeReplication) Reset() {
@@ -140,6 +142,66 @@ func (x *NodeReplication) GetSilentNodeIds() []uint64 {
 	return nil
 }
 
+func (x *NodeReplication) GetFollowedLeaders() []*FollowedLeader {
+	if x != nil {
+		return x.FollowedLeaders
+	}
+	return nil
+}
+
+type FollowedLeader struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	NodeId uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// Ascending.
+	ShardIds      []uint64 `protobuf:"varint,2,rep,packed,name=shard_ids,json=shardIds,proto3" json:"shard_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FollowedLeader) Reset() {
+	*x = FollowedLeader{}
+	mi := &file_internal_wire_replication_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FollowedLeader) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FollowedLeader) ProtoMessage() {}
+
+func (x *FollowedLeader) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_replication_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FollowedLeader.ProtoReflect.Descriptor instead.
+func (*FollowedLeader) Descriptor() ([]byte, []int) {
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *FollowedLeader) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *FollowedLeader) GetShardIds() []uint64 {
+	if x != nil {
+		return x.ShardIds
+	}
+	return nil
+}
+
 type ShardReplication struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Route *Route                 `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
@@ -155,7 +217,7 @@ type ShardReplication struct {
 
 func (x *ShardReplication) Reset() {
 	*x = ShardReplication{}
-	mi := &file_internal_wire_replication_proto_msgTypes[2]
+	mi := &file_internal_wire_replication_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -167,7 +229,7 @@ func (x *ShardReplication) String() string {
 func (*ShardReplication) ProtoMessage() {}
 
 func (x *ShardReplication) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[2]
+	mi := &file_internal_wire_replication_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -180,7 +242,7 @@ func (x *ShardReplication) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReplication.ProtoReflect.Descriptor instead.
 func (*ShardReplication) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ShardReplication) GetRoute() *Route {
@@ -217,13 +279,17 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"\n" +
 	"\x1finternal/wire/replication.proto\x12\x16driftproof.internal.v1\x1a\x1binternal/wire/request.proto\"8\n" +
 	"\x12ReplicationRequest\x12\"\n" +
-	"\rvoter_node_id\x18\x01 \x01(\x04R\vvoterNodeId\"\xcd\x01\n" +
+	"\rvoter_node_id\x18\x01 \x01(\x04R\vvoterNodeId\"\xa0\x02\n" +
 	"\x0fNodeReplication\x12\x1b\n" +
 	"\tcan_grant\x18\x01 \x01(\bR\bcanGrant\x12G\n" +
 	"\n" +
 	"led_shards\x18\x02 \x03(\v2(.driftproof.internal.v1.ShardReplicationR\tledShards\x12&\n" +
 	"\x0fother_shard_ids\x18\x03 \x03(\x04R\rotherShardIds\x12&\n" +
-	"\x0fsilent_node_ids\x18\x05 \x03(\x04R\rsilentNodeIdsJ\x04\b\x04\x10\x05\"\xd3\x01\n" +
+	"\x0fsilent_node_ids\x18\x05 \x03(\x04R\rsilentNodeIds\x12Q\n" +
+	"\x10followed_leaders\x18\x06 \x03(\v2&.driftproof.internal.v1.FollowedLeaderR\x0ffollowedLeadersJ\x04\b\x04\x10\x05\"F\n" +
+	"\x0eFollowedLeader\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1b\n" +
+	"\tshard_ids\x18\x02 \x03(\x04R\bshardIds\"\xd3\x01\n" +
 	"\x10ShardReplication\x123\n" +
 	"\x05route\x18\x01 \x01(\v2\x1d.driftproof.internal.v1.RouteR\x05route\x12(\n" +
 	"\x10current_node_ids\x18\x02 \x03(\x04R\x0ecurrentNodeIds\x12.\n" +
@@ -242,21 +308,23 @@ func file_internal_wire_replication_proto_rawDescGZIP() []byte {
 	return file_internal_wire_replication_proto_rawDescData
 }
 
-var file_internal_wire_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_wire_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_wire_replication_proto_goTypes = []any{
 	(*ReplicationRequest)(nil), // 0: driftproof.internal.v1.ReplicationRequest
 	(*NodeReplication)(nil),    // 1: driftproof.internal.v1.NodeReplication
-	(*ShardReplication)(nil),   // 2: driftproof.internal.v1.ShardReplication
-	(*Route)(nil),              // 3: driftproof.internal.v1.Route
+	(*FollowedLeader)(nil),     // 2: driftproof.internal.v1.FollowedLeader
+	(*ShardReplication)(nil),   // 3: driftproof.internal.v1.ShardReplication
+	(*Route)(nil),              // 4: driftproof.internal.v1.Route
 }
 var file_internal_wire_replication_proto_depIdxs = []int32{
-	2, // 0: driftproof.internal.v1.NodeReplication.led_shards:type_name -> driftproof.internal.v1.ShardReplication
-	3, // 1: driftproof.internal.v1.ShardReplication.route:type_name -> driftproof.internal.v1.Route
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3, // 0: driftproof.internal.v1.NodeReplication.led_shards:type_name -> driftproof.internal.v1.ShardReplication
+	2, // 1: driftproof.internal.v1.NodeReplication.followed_leaders:type_name -> driftproof.internal.v1.FollowedLeader
+	4, // 2: driftproof.internal.v1.ShardReplication.route:type_name -> driftproof.internal.v1.Route
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_replication_proto_init() }
@@ -271,7 +339,7 @@ func file_internal_wire_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_replication_proto_rawDesc), len(file_internal_wire_replication_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

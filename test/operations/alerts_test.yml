@@ -84,16 +84,17 @@ tests:
         eval_time: 10m
         exp_samples:
           - {labels: '{alertname="DriftproofCeilingExhausted", instance="b"}', value: 1}
-  # A restart leaves shards under-replicated for a few minutes.
+  # A restart leaves shards under-replicated for a few minutes. The controller moves during the longer fault.
   - interval: 1m
     input_series:
-      - {series: 'driftproof_under_replicated_shards{instance="a"}', values: 0x5 3x4 0x10}
-      - {series: 'driftproof_under_replicated_shards{instance="b"}', values: 0x5 3x15}
+      - {series: 'driftproof_under_replicated_shards{job="short", instance="a"}', values: 0x5 3x4 0x10}
+      - {series: 'driftproof_under_replicated_shards{job="long", instance="b"}', values: 0x5 3x7 0x7}
+      - {series: 'driftproof_under_replicated_shards{job="long", instance="c"}', values: 0x13 3x7}
     promql_expr_test:
-      - expr: count by (alertname, instance) (max_over_time(ALERTS{alertstate="firing"}[20m]))
+      - expr: count by (alertname, job) (max_over_time(ALERTS{alertstate="firing"}[20m]))
         eval_time: 20m
         exp_samples:
-          - {labels: '{alertname="DriftproofShardsUnderReplicated", instance="b"}', value: 1}
+          - {labels: '{alertname="DriftproofShardsUnderReplicated", job="long"}', value: 1}
   # The controller moves while the backup lags. A short outage of the store raises no alert.
   - interval: 1m
     input_series:

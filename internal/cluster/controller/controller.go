@@ -154,15 +154,6 @@ func (c *Config) leadsCatalog(term uint64) bool {
 	return replica.IsLeader && replica.Route.Term == term
 }
 
-// CountUnavailableShards judges by the last reports. isActive is false unless this controller has taken over the catalog.
-func (c *Controller) CountUnavailableShards() (count uint64, isActive bool) {
-	current := c.current.Load()
-	if current == nil {
-		return 0, false
-	}
-	return current.cluster.countUnavailableShards(c.config.Runtime.Now()), true
-}
-
 // Handle executes an OPERATION_CONTROL request. It may block until ctx is done.
 func (c *Controller) Handle(ctx context.Context, request *wire.Request) *wire.Response {
 	control := &wire.ControlRequest{}

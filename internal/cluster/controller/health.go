@@ -1,10 +1,8 @@
 package controller
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/base/clusterversion"
@@ -47,30 +45,6 @@ func (c *cluster) summarizeNodes(now time.Time) status.Summary {
 	return status.SummarizeReports(reports, c.safePoint.GetTimestamp(), c.listBlockedSteps(now))
 }
 
-// listNotableShards returns the first unavailable shards, and the serving ones with the highest request rates.
-func (c *cluster) listNotableShards(found *replicationPoll, now time.Time) (unavailable, hot []*wire.ShardSummary, transferCount uint64) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	var active []*shardEntry
-	for _, shard := range c.shards {
-		switch {
-		case c.findServingLeader(shard, found, now) != 0:
-			if shard.load.Rate > 0 {
-				active = append(active, shard)
-			}
-		case min(now.Sub(shard.splitAt), now.Sub(shard.transferredAt)) < c.getFirstReportsTimeout():
-			transferCount++
-		case len(unavailable) < maxListedShards:
-			unavailable = append(unavailable, shard.summarize())
-		}
-	}
-	slices.SortFunc(active, func(a, b *shardEntry) int { return cmp.Compare(b.load.Rate, a.load.Rate) })
-	for _, shard := range active[:min(len(active), maxListedShards)] {
-		hot = append(hot, shard.summarize())
-	}
-	return unavailable, hot, transferCount
-}
-
 func (c *cluster) listLargestShards() (largest []*wire.ShardSummary) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -106,7 +80,7 @@ func (s *termState) getStatus(ctx context.Context, request *wire.GetStatusReques
 	}
 	now := s.config.Runtime.Now()
 	result, current := s.cluster.buildStatus(found, now), s.summarizeNodes(now)
-	current.UnavailableShards, current.HotShards, current.HandoverShardCount = s.cluster.listNotableShards(found, now)
+	current.UnavailableShards, current.HotShards, current.HandoverShardCount = result.Health.UnavailableShards, result.Health.HotShards, result.Health.HandoverShardCount
 	current.RetentionMs = time.Duration(s.limits.getSettings().GetRetentionNs()).Milliseconds()
 	current.LargestShards = s.cluster.listLargestShards()
 	s.describeTenants(ctx, current.ClusterHealth, s.monitor.CompleteHealth(current, now))
@@ -135,12 +109,14 @@ func (s *termState) sampleHealth(ctx context.Context) error {
 	}
 	s.limits.setStoredBytes(s.cluster.sumStoredBytes(s.limits.getSettings()), clusterversion.Gate(s.catalog.GetClusterVersion).IsActive(clusterversion.Guarded))
 	current := s.summarizeNodes(now)
-	current.Traffic.BusiestTenant = s.tenants.RecordSample(s.cluster.listTenantLoads(now))
+	current.Traffic.BusiestTenant = s.tenants.RecordSample(s.cluster.listTenantLoads(now), s.limits.sumDemands(now))
 	warnings, newWarnings := s.monitor.RecordSample(current, now)
 	for _, warning := range newWarnings {
 		s.config.Logger.Warn("the cluster status has a new warning", "warning", warning)
 	}
-	s.extendHistory(ctx, current.Traffic, warnings, now)
+	if assessment := s.assessment.Load(); assessment != nil {
+		s.extendHistory(ctx, current.Traffic, assessment, warnings, now)
+	}
 	return nil
 }
 

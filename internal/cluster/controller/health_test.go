@@ -22,16 +22,16 @@ func TestHealthOfLargeClusterIsBounded(t *testing.T) {
 	}
 	reports[599].Metrics.MaxClockSkewMs = 500
 	sendReports(t, c, startTime, reports...)
-	_, hot, _ := c.listNotableShards(nil, startTime)
+	hot := c.getAssessment(nil, startTime).hot
 	require.Len(t, hot, maxListedShards)
 	require.EqualValues(t, 4001, hot[0].ShardId)
 
 	later := startTime.Add(computeNodeTimeout(reporting.MaxInterval))
 	sendReports(t, c, later, reports[100:]...)
 	c.shardsByID[reports[0].Serving[0].Route.Shard.ID()].transferredAt = later
-	unavailable, _, transferCount := c.listNotableShards(nil, later)
-	require.EqualValues(t, 1, transferCount)
-	require.Len(t, unavailable, maxListedShards)
+	assessment := c.getAssessment(nil, later)
+	require.EqualValues(t, 1, assessment.handoverCount)
+	require.Len(t, assessment.unavailable, maxListedShards)
 	current := c.summarizeNodes(later)
 	require.EqualValues(t, 5000, current.Traffic.ReadRate)
 	require.Equal(t, []uint64{500, 1100, 101}, []uint64{current.GarbageWriteCount, current.Watermark, current.WatermarkShard})

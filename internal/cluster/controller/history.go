@@ -21,9 +21,9 @@ type historyKeeper struct {
 }
 
 // extendHistory completes sample, and adds it with the events since the previous one.
-func (s *termState) extendHistory(ctx context.Context, sample *wire.Traffic, warnings []string, now time.Time) {
+func (s *termState) extendHistory(ctx context.Context, sample *wire.Traffic, assessment *shardAssessment, warnings []string, now time.Time) {
 	nodes, busiestShard := s.cluster.sampleNodesAndShards(now)
-	sample.SampleCount, sample.UnavailableShardCount, sample.BusiestShard = 1, s.cluster.countUnavailableShards(now), busiestShard
+	sample.SampleCount, sample.UnavailableShardCount, sample.BusiestShard = 1, assessment.unavailableCount, busiestShard
 	for _, node := range nodes {
 		if p99 := node.Health.GetP99Ms(); p99 > sample.SlowestNode.GetValue() {
 			sample.SlowestNode = &wire.Peak{Id: node.Node.Id, Value: p99}
@@ -34,7 +34,7 @@ func (s *termState) extendHistory(ctx context.Context, sample *wire.Traffic, war
 		defer cancel()
 		tenant.Name = s.findTenantName(ctx, tenant.Id, 0)
 	}
-	s.history.AddSample(sample, s.history.detector.DetectEvents(sample, nodes, warnings))
+	s.history.AddSample(sample, s.history.detector.DetectEvents(sample, assessment.unavailable, nodes, warnings))
 }
 
 // sampleNodesAndShards returns the nodes without their leader counts, and the serving data shard with the most requests or nil.

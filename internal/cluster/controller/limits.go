@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/cluster/reporting"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -69,4 +70,19 @@ func (l *limitTable) answerReport(report *wire.NodeReport, response *wire.Report
 		response.OtherDemands = append(response.OtherDemands, others)
 		l.demands[reported.TenantId] = append(demands, nodeDemand{node: report.Node.Id, rates: reported, reportedAt: now})
 	}
+}
+
+// sumDemands returns the requests a second of each limited tenant, the refused ones included.
+func (l *limitTable) sumDemands(now time.Time) map[uint64]float32 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	rates := map[uint64]float32{}
+	for tenant, demands := range l.demands {
+		for _, demand := range demands {
+			if now.Sub(demand.reportedAt) <= reporting.MaxInterval {
+				rates[tenant] += float32(demand.rates.Rate)
+			}
+		}
+	}
+	return rates
 }

@@ -51,13 +51,27 @@ func (e *replicationPoll) hasSilentVoter(node keyspace.NodeID, descriptor *wire.
 	return slices.ContainsFunc(e.getAnswer(node).GetSilentNodeIds(), func(id uint64) bool { return descriptor.FindByNode(keyspace.NodeID(id)).IsVoter() })
 }
 
-// findServingLeader returns the node that serves the shard, or 0. A leader that has not answered in time is judged by its reports.
+// findServingLeader returns the node that serves the shard, or 0. A leader that has not answered in time is judged by its reports and its followers.
 func (c *cluster) findServingLeader(shard *shardEntry, found *replicationPoll, now time.Time) uint64 {
 	switch view, reported := found.getLeaderView(shard), shard.route.LeaderNodeId; {
 	case view != nil && !view.IsCeilingExhausted:
 		return view.Route.LeaderNodeId
 	case view == nil && c.isServing(shard, now) && found.getAnswer(keyspace.NodeID(reported)) == nil:
 		return reported
+	case view == nil:
+		return found.findFollowedLeader(shard.route.Shard)
+	}
+	return 0
+}
+
+// findFollowedLeader returns a node that has not answered, and that a voter which can grant follows as its live leader, or 0.
+func (e *replicationPoll) findFollowedLeader(descriptor *wire.Descriptor) uint64 {
+	for _, replica := range descriptor.Replicas {
+		if answer := e.getAnswer(replica.Node()); replica.IsVoter() && answer.GetCanGrant() {
+			if leader := answer.FindFollowedLeader(descriptor.ID()); leader != 0 && e.getAnswer(leader) == nil {
+				return uint64(leader)
+			}
+		}
 	}
 	return 0
 }
@@ -147,7 +161,7 @@ func (s *termState) awaitReplicationPoll(ctx context.Context) (*replicationPoll,
 		poller.mutex.Lock()
 		poller.next, poller.nextAt = nil, runtime.Now().Add(min(time.Duration(len(nodes))*reporting.Spacing, maxRoundSpacing))
 		poller.mutex.Unlock()
-		round.found = s.pollReplication(nodes)
+		round.found = s.pollReplication(context.Background(), nodes)
 		round.finished.Set()
 	}
 	if err := round.finished.Wait(ctx); err != nil {
@@ -156,9 +170,9 @@ func (s *termState) awaitReplicationPoll(ctx context.Context) (*replicationPoll,
 	return round.found, nil
 }
 
-func (s *termState) pollReplication(nodes []keyspace.NodeID) *replicationPoll {
+func (s *termState) pollReplication(ctx context.Context, nodes []keyspace.NodeID) *replicationPoll {
 	runtime := s.config.Runtime
-	ctx, cancel := runtime.WithTimeout(context.Background(), store.ReplicationTimeout)
+	ctx, cancel := runtime.WithTimeout(ctx, store.ReplicationTimeout)
 	defer cancel()
 	found := &replicationPoll{answers: map[keyspace.NodeID]*wire.NodeReplication{}, led: wire.LedShards{}}
 	for {

@@ -66,3 +66,19 @@ func TestAnswerWithLongBoundsFitsAMessageAndCountsItsVoters(t *testing.T) {
 	found.getLeaderView(c.shards[1]).CurrentNodeIds = []uint64{1, 2}
 	requireShardCounts(t, c.buildStatus(found, startTime), 0, 1)
 }
+
+func TestShardServesIfAVoterFollowsALeaderThatHasNotAnswered(t *testing.T) {
+	plan := makePlan(t, 1, 1, 1, 1)
+	c := loadPlan(plan, 1)
+	sendReports(t, c, startTime, makeReports(plan)...)
+	shard := c.shards[1]
+	former := keyspace.NodeID(shard.route.LeaderNodeId)
+	successor := former%3 + 1
+	answer := &wire.NodeReplication{CanGrant: true}
+	found := &replicationPoll{answers: map[keyspace.NodeID]*wire.NodeReplication{former: answer}}
+	require.Zero(t, c.findServingLeader(shard, found, startTime))
+	answer.FollowedLeaders = []*wire.FollowedLeader{{NodeId: uint64(successor), ShardIds: []uint64{shard.route.Shard.ShardId}}}
+	require.EqualValues(t, successor, c.findServingLeader(shard, found, startTime))
+	found.answers[successor] = &wire.NodeReplication{CanGrant: true}
+	require.Zero(t, c.findServingLeader(shard, found, startTime), "the successor's own answer decides")
+}

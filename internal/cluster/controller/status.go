@@ -32,46 +32,26 @@ func (c *cluster) isAwaitingReports(now time.Time) bool {
 // getStatus is buildStatus from the last reports alone.
 func (c *cluster) getStatus(now time.Time) *wire.ClusterStatus { return c.buildStatus(nil, now) }
 
-// countUnavailableShards is the count of getStatus without the shards in a leadership transfer, and with those whose leaders flap.
-// Two leaders report independently, so the reports show a leadership transfer as a period without a leader.
-func (c *cluster) countUnavailableShards(now time.Time) uint64 {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	count, timeout := uint64(c.shards.countGaps()), c.getLeaderTransferTimeout()
-	for _, shard := range c.shards {
-		if shard.outage.isUnavailable(c.isServing(shard, now), now, timeout) {
-			count++
-		}
-	}
-	return count
-}
-
-// buildStatus counts a shard as unavailable, and a replica as missing, unless found shows otherwise.
-// A gap in the directory is at least one unavailable shard.
+// buildStatus sets only the lists of shards and HandoverShardCount in the result's Health.
 func (c *cluster) buildStatus(found *replicationPoll, now time.Time) *wire.ClusterStatus {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	status := &wire.ClusterStatus{ClusterId: c.id, ShardCount: uint64(len(c.shards) - 1), SafePoint: c.safePoint.GetTimestamp()}
-	status.UnavailableShardCount, status.RecoveryWaits = uint64(c.shards.countGaps()), c.listRecoveryWaits(now)
-	leaderCounts, affectedShards := map[uint64]uint64{}, map[uint64][]uint64{}
+	assessment, affectedShards := c.assessShards(found, now), map[uint64][]uint64{}
+	status := &wire.ClusterStatus{
+		ClusterId: c.id, ShardCount: uint64(len(c.shards) - 1), SafePoint: c.safePoint.GetTimestamp(), RecoveryWaits: c.listRecoveryWaits(now),
+		UnavailableShardCount: assessment.unavailableCount + assessment.handoverCount, UnderReplicatedShardCount: assessment.underReplicatedCount,
+		Health: &wire.ClusterHealth{UnavailableShards: assessment.unavailable, HotShards: assessment.hot, HandoverShardCount: assessment.handoverCount},
+	}
 	for _, shard := range c.shards {
 		for _, replica := range shard.route.Shard.Replicas {
 			if id := replica.NodeId; !c.nodesByID[replica.Node()].isLive(now) && len(affectedShards[id]) < maxAffectedShards {
 				affectedShards[id] = append(affectedShards[id], shard.route.Shard.ShardId)
 			}
 		}
-		if leader := c.findServingLeader(shard, found, now); leader != 0 {
-			leaderCounts[leader]++
-		} else {
-			status.UnavailableShardCount++
-		}
-		if c.isUnderReplicated(shard, found, now) {
-			status.UnderReplicatedShardCount++
-		}
 	}
 	status.Nodes = c.describeNodes(found, now)
 	for _, node := range status.Nodes {
-		node.LeaderCount, node.AffectedShardIds = leaderCounts[node.Node.Id], affectedShards[node.Node.Id]
+		node.LeaderCount, node.AffectedShardIds = assessment.leaderCounts[node.Node.Id], affectedShards[node.Node.Id]
 	}
 	return status
 }

@@ -73,9 +73,9 @@ func (s *StatusPoll) GetStatus() *wire.ClusterStatus {
 		return nil
 	}
 	result.CatalogUnavailable, result.Health = true, &wire.ClusterHealth{
-		Warnings: []string{"the catalog is unavailable: this status holds only the nodes and shards, as one node has found them"},
+		Warnings:          []string{"the catalog is unavailable: this status holds only the nodes and shards, as one node has found them"},
+		UnavailableShards: result.Health.UnavailableShards,
 	}
-	result.Health.UnavailableShards, _, _ = c.listNotableShards(nil, s.takenAt)
 	status.AssessHealth(result)
 	return result
 }

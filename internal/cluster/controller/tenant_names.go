@@ -16,6 +16,8 @@ const (
 	// tenantNameTimeout bounds the time for which a status waits for the catalog.
 	tenantNameTimeout    = 250 * time.Millisecond
 	maxCachedTenantNames = 1024
+	// existenceCheckInterval separates the reads by which a ranking learns that a tenant is deleted.
+	existenceCheckInterval = 5 * time.Second
 )
 
 // tenantNameCache is safe for concurrent use. It never becomes stale, because the name of an ID never changes.
@@ -23,6 +25,25 @@ type tenantNameCache struct {
 	mutex sync.Mutex
 	// len(names) <= maxCachedTenantNames.
 	names map[uint64]string
+	// deleted has the ranked tenants that did not exist at checkedAt.
+	deleted   map[uint64]bool
+	checkedAt time.Time
+}
+
+// beginExistenceCheck returns the last result, and whether the caller must replace it with setDeleted.
+func (c *tenantNameCache) beginExistenceCheck(now time.Time) (deleted map[uint64]bool, isDue bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if isDue = now.Sub(c.checkedAt) >= existenceCheckInterval; isDue {
+		c.checkedAt = now
+	}
+	return c.deleted, isDue
+}
+
+func (c *tenantNameCache) setDeleted(deleted map[uint64]bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.deleted = deleted
 }
 
 func (c *tenantNameCache) getName(tenant uint64) string {
@@ -64,7 +85,29 @@ func (s *termState) describeTenants(ctx context.Context, health *wire.ClusterHea
 			hlc.Timestamp(snapshot.ExpiresAt).Time().UTC().Format(time.RFC3339), snapshot.Id)
 	}
 	health.HotTenants, health.LargestTenants = s.tenants.ListHighest()
-	for _, load := range slices.Concat(health.HotTenants, health.LargestTenants) {
+	loads := slices.Concat(health.HotTenants, health.LargestTenants)
+	for _, load := range loads {
 		load.Name = s.findTenantName(ctx, load.TenantId, 0)
 	}
+	deleted := s.findDeletedTenants(ctx, loads)
+	for _, load := range loads {
+		load.IsDeleted = deleted[load.TenantId]
+	}
+}
+
+// findDeletedTenants returns those of loads that had a name, and that the catalog no longer has. Their data stays for the retention.
+func (s *termState) findDeletedTenants(ctx context.Context, loads []*wire.TenantLoad) map[uint64]bool {
+	known, isDue := s.tenantNames.beginExistenceCheck(s.config.Runtime.Now())
+	if !isDue {
+		return known
+	}
+	deleted := map[uint64]bool{}
+	for _, load := range loads {
+		if deleted[load.TenantId] = known[load.TenantId]; load.Name != "" && !known[load.TenantId] {
+			_, err := s.catalog.ReadTenantName(ctx, keyspace.TenantID(load.TenantId), 0)
+			deleted[load.TenantId] = wire.CodeOf(err) == wire.Code_CODE_KEY_NOT_FOUND
+		}
+	}
+	s.tenantNames.setDeleted(deleted)
+	return deleted
 }

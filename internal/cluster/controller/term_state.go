@@ -36,6 +36,8 @@ type termState struct {
 	history     historyKeeper
 	tenantNames tenantNameCache
 	backup      *coordinator.Coordinator
+	// assessment is nil before the first poll of runShardPolls.
+	assessment atomic.Pointer[shardAssessment]
 	// tokenLog is nil until the cluster is large.
 	tokenLog atomic.Pointer[tokenLogSample]
 	// joinRefusal is the last one of checkGrowth, or nil.
@@ -106,6 +108,7 @@ func (s *termState) run(ctx context.Context) error {
 	group.Go(func() { s.repeatStep(ctx, "store the history", status.SampleInterval, s.storeHistory) })
 	group.Go(func() { s.repeatStep(ctx, "read settings and snapshots", status.SampleInterval, s.refreshRecords) })
 	group.Go(func() { s.repeatStep(ctx, "read the token log", tokenLogInterval, s.sampleTokenLog) })
+	group.Go(func() { s.runShardPolls(ctx) })
 	group.Go(func() { s.runPlacement(ctx) })
 	group.Go(func() { s.backup.Run(ctx) })
 	return s.catalog.Run(ctx)

@@ -10,6 +10,10 @@ import (
 	"github.com/driftproof/driftproof/internal/cluster/reporting"
 )
 
+func (c *cluster) countUnavailableShards(now time.Time) uint64 {
+	return c.getAssessment(nil, now).countAlertingShards()
+}
+
 func TestUnavailableCountOmitsALeadershipTransferUntilItsDeadline(t *testing.T) {
 	const transferTimeout = leaderTransferReportCount * reporting.SteadyInterval
 	for name, isIncremental := range map[string]bool{"complete reports": false, "incremental reports": true} {

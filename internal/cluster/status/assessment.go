@@ -171,7 +171,10 @@ func AssessHealth(status *wire.ClusterStatus) {
 
 const faultDown, faultClock, faultDiskFull, faultSlow = "down", "beyond the clock bound", "out of disk space", "slow"
 
-var nodeFaults = []string{faultDown, faultClock, faultDiskFull, faultSlow}
+// faultUnverifiedClock is that of a clock near its peers' that the cluster has not accepted, as after a start.
+const faultUnverifiedClock = "awaiting clock verification"
+
+var nodeFaults = []string{faultDown, faultClock, faultUnverifiedClock, faultDiskFull, faultSlow}
 
 func formatQuantity(count uint64, noun string) string {
 	if count != 1 {
@@ -187,6 +190,8 @@ func findNodeFault(node *wire.NodeStatus) string {
 		return ""
 	case !node.Live:
 		return faultDown
+	case !node.ClockHealthy && 2*max(node.ClockOffsetMs, -node.ClockOffsetMs) < node.Health.GetMaxClockSkewMs():
+		return faultUnverifiedClock
 	case !node.ClockHealthy:
 		return faultClock
 	case node.Health.GetDiskFull():

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -20,13 +21,15 @@ type EventDetector struct {
 	ControllerNode uint64
 
 	// nodeStates is nil before the first sample.
-	nodeStates           map[uint64]string
-	warnings             []string
-	hasUnavailableShards bool
+	nodeStates map[uint64]string
+	// conditions are the last warnings without their lists of nodes.
+	conditions []string
+	// peakUnavailableCount is the highest count since all shards were last available.
+	peakUnavailableCount uint64
 }
 
 // DetectEvents returns the events since the last call. The first call reports every fault, because another controller saw the earlier state.
-func (d *EventDetector) DetectEvents(sample *wire.Traffic, nodes []*wire.NodeStatus, warnings []string) (events []*wire.Event) {
+func (d *EventDetector) DetectEvents(sample *wire.Traffic, unavailable []*wire.ShardSummary, nodes []*wire.NodeStatus, warnings []string) (events []*wire.Event) {
 	addEvent := func(isFault bool, format string, arguments ...any) {
 		text := []rune(fmt.Sprintf(format, arguments...))
 		if len(text) > maxEventLength {
@@ -41,19 +44,39 @@ func (d *EventDetector) DetectEvents(sample *wire.Traffic, nodes []*wire.NodeSta
 	for _, state := range slices.Sorted(maps.Keys(changed)) {
 		addEvent(state == stateRepaired || slices.Contains(nodeFaults, state), "%s: %s", describeNodes(changed[state]), state)
 	}
-	if isUnavailable := sample.UnavailableShardCount > 0; isUnavailable && !d.hasUnavailableShards {
-		addEvent(true, "%s unavailable", formatQuantity(sample.UnavailableShardCount, "shard"))
-	} else if !isUnavailable && d.hasUnavailableShards {
+	if count := sample.UnavailableShardCount; count > d.peakUnavailableCount {
+		d.peakUnavailableCount = count
+		addEvent(true, "%s unavailable%s", formatQuantity(count, "shard"), formatShardIDs(unavailable, count))
+	} else if count == 0 && d.peakUnavailableCount > 0 {
+		d.peakUnavailableCount = 0
 		addEvent(false, "all shards are available")
 	}
-	for _, warning := range subtractWarnings(warnings, d.warnings) {
-		addEvent(true, "warning: %s", warning)
+	conditions := make([]string, len(warnings))
+	for index, warning := range warnings {
+		if conditions[index] = nodeListPattern.ReplaceAllString(warning, ""); !slices.Contains(d.conditions, conditions[index]) {
+			addEvent(true, "warning: %s", warning)
+		}
 	}
-	for _, warning := range subtractWarnings(d.warnings, warnings) {
-		addEvent(false, "no longer: %s", warning)
+	for _, condition := range subtractWarnings(d.conditions, conditions) {
+		addEvent(false, "no longer: %s", condition)
 	}
-	d.warnings, d.hasUnavailableShards = warnings, sample.UnavailableShardCount > 0
+	d.conditions = conditions
 	return events
+}
+
+// formatShardIDs returns the suffix that names listed, which are the first of count shards.
+func formatShardIDs(listed []*wire.ShardSummary, count uint64) string {
+	if len(listed) == 0 {
+		return ""
+	}
+	var names []string
+	for _, shard := range listed {
+		names = append(names, fmt.Sprint(shard.ShardId))
+	}
+	if count > uint64(len(listed)) {
+		names = append(names, "…")
+	}
+	return ": " + strings.Join(names, ", ")
 }
 
 // updateNodeStates returns the IDs of the nodes that have changed, ascending, by their new state.

@@ -2,6 +2,7 @@ package status
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -16,6 +17,8 @@ const (
 	maxListedSamples, maxListedEvents = 360, 200
 	// maxRecordEvents bounds the events of one wire.HistoryRecord.
 	maxRecordEvents = 8
+	// maxFailoverGap exceeds the samples that an ordinary change of the catalog's leader loses.
+	maxFailoverGap = wire.HistoryInterval + 3*SampleInterval
 )
 
 // listingSteps are the durations, in seconds, into which a listing merges its samples.
@@ -99,7 +102,21 @@ func (h *History) ListPeriod(period time.Duration, endMs int64) (samples []*wire
 			samples = append(samples, sample)
 		}
 	}
+	events = append(events, listGapEvents(samples)...)
+	slices.SortStableFunc(events, func(a, b *wire.Event) int { return cmp.Compare(a.UnixMs, b.UnixMs) })
 	return reduceSamples(samples), events[max(0, len(events)-maxListedEvents):]
+}
+
+// listGapEvents reports the periods in which no controller ran, since none could record an event then.
+func listGapEvents(samples []*wire.Traffic) (events []*wire.Event) {
+	for index := 1; index < len(samples); index++ {
+		startMs, next := samples[index-1].UnixMs, samples[index]
+		if gap := time.Duration(next.UnixMs-startMs)*time.Millisecond - time.Duration(next.SampleCount)*SampleInterval; gap > maxFailoverGap {
+			text := fmt.Sprintf("no history for %v: the catalog was unavailable, or the clocks stepped", gap.Round(time.Second))
+			events = append(events, &wire.Event{UnixMs: startMs, Text: text, IsFault: true})
+		}
+	}
+	return events
 }
 
 // reduceSamples merges by the shortest of listingSteps that leaves few enough. The steps are aligned, so that a plot does not change between two polls.

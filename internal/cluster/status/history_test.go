@@ -101,7 +101,7 @@ func TestEventsGroupNodesAndReportOnlyChanges(t *testing.T) {
 	}
 	detector := EventDetector{ControllerNode: 9}
 	detectTexts := func(unavailableCount uint64, warnings ...string) []string {
-		return listTexts(detector.DetectEvents(&wire.Traffic{UnavailableShardCount: unavailableCount}, nodes, warnings))
+		return listTexts(detector.DetectEvents(&wire.Traffic{UnavailableShardCount: unavailableCount}, nil, nodes, warnings))
 	}
 	require.Equal(t, []string{"node 9: runs the controller", "nodes 401, 402, 403, 404, 405 and 195 more: down", "3 shards unavailable", "warning: w"}, detectTexts(3, "w"))
 	require.Empty(t, detectTexts(2, "w"))
@@ -112,4 +112,44 @@ func TestEventsGroupNodesAndReportOnlyChanges(t *testing.T) {
 	}, detectTexts(0))
 	nodes[599].Live = true
 	require.Len(t, []rune(detectTexts(0, strings.Repeat("é", 1000))[0]), maxEventLength)
+}
+
+func TestWarningContinuesWhileItsNodesChange(t *testing.T) {
+	detector := EventDetector{nodeStates: map[uint64]string{}}
+	detectTexts := func(stalledIDs ...uint64) []string {
+		var reports []*wire.NodeReport
+		for _, id := range stalledIDs {
+			reports = append(reports, &wire.NodeReport{Node: &wire.Node{Id: id}, ClockHealthy: true, Metrics: &wire.NodeMetrics{LogStalled: true}})
+		}
+		return listTexts(detector.DetectEvents(&wire.Traffic{}, nil, nil, SummarizeReports(reports, 0, nil).Warnings))
+	}
+	require.Contains(t, detectTexts(3)[0], "warning: no log sync for over 3s on node 3:")
+	require.Empty(t, detectTexts(1, 3))
+	require.Empty(t, detectTexts(1, 2, 3, 4, 5, 6, 7))
+	require.Contains(t, detectTexts()[0], "no longer: no log sync for over 3s: ")
+}
+
+func TestGrowingOutageNamesItsShards(t *testing.T) {
+	detector := EventDetector{nodeStates: map[uint64]string{}}
+	detectTexts := func(count uint64) []string {
+		return listTexts(detector.DetectEvents(&wire.Traffic{UnavailableShardCount: count}, []*wire.ShardSummary{{ShardId: 4}, {ShardId: 9}}, nil, nil))
+	}
+	require.Equal(t, []string{"2 shards unavailable: 4, 9"}, detectTexts(2))
+	require.Equal(t, []string{"19 shards unavailable: 4, 9, …"}, detectTexts(19))
+}
+
+func TestOutageOfTheCatalogIsAnEvent(t *testing.T) {
+	var history History
+	for _, second := range []int64{1000, 1001, 1008, 1024, 1025} {
+		history.AddSample(&wire.Traffic{UnixMs: 1000 * second, SampleCount: 1}, nil)
+	}
+	_, events := history.ListPeriod(0, 1025_000)
+	require.Equal(t, []string{"no history for 15s: the catalog was unavailable, or the clocks stepped"}, listTexts(events))
+}
+
+func TestStartingNodeIsNotBeyondTheClockBound(t *testing.T) {
+	node := &wire.NodeStatus{Live: true, Health: &wire.NodeHealth{MaxClockSkewMs: 750}}
+	require.Equal(t, faultUnverifiedClock, findNodeFault(node))
+	node.ClockOffsetMs = -3000
+	require.Equal(t, faultClock, findNodeFault(node))
 }

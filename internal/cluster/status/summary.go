@@ -3,6 +3,7 @@ package status
 import (
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -89,6 +90,9 @@ func roundUpCorrection(correction time.Duration) time.Duration {
 	}
 	return (correction + unit - 1).Truncate(unit)
 }
+
+// nodeListPattern matches a result of describeNodes in a warning. The warning continues while only that list changes.
+var nodeListPattern = regexp.MustCompile(` on nodes? \d+((, | and )\d+)*( more)?`)
 
 // describeNodes names the first few of ids, which must not be empty.
 func describeNodes(ids []uint64) string {

@@ -20,7 +20,7 @@ func makeTenantReports() [][]*wire.TenantLoad {
 
 func TestTenantRankingSumsNodesAndDropsIdleTenants(t *testing.T) {
 	var ranking TenantRanking
-	ranking.RecordSample(makeTenantReports())
+	ranking.RecordSample(makeTenantReports(), nil)
 	require.EqualValues(t, 200, ranking.GetRate(100))
 	hot, largest := ranking.ListHighest()
 	require.Len(t, hot, maxListedTenants)
@@ -29,9 +29,31 @@ func TestTenantRankingSumsNodesAndDropsIdleTenants(t *testing.T) {
 		require.EqualValues(t, 2*(9999-index), largest[index].SizeBytes)
 	}
 	for range 300 {
-		ranking.RecordSample(nil)
+		ranking.RecordSample(nil, nil)
 	}
 	require.Empty(t, ranking.loads)
+}
+
+func TestLimitedTenantRanksByItsDemand(t *testing.T) {
+	var ranking TenantRanking
+	busiest := ranking.RecordSample([][]*wire.TenantLoad{{{TenantId: 1, RequestRate: 100}, {TenantId: 2, RequestRate: 20}}}, map[uint64]float32{2: 900})
+	hot, _ := ranking.ListHighest()
+	require.Equal(t, []uint64{2, 2}, []uint64{busiest.Id, hot[0].TenantId})
+	require.EqualValues(t, 900, hot[0].RequestRate)
+	require.EqualValues(t, 20, ranking.GetRate(2), "the usage has only the served requests")
+}
+
+func TestTenantKeepsItsSizeWhileItsShardChangesItsLeader(t *testing.T) {
+	var ranking TenantRanking
+	ranking.RecordSample([][]*wire.TenantLoad{{{TenantId: 1, SizeBytes: 500}}}, nil)
+	for range 20 {
+		ranking.RecordSample(nil, nil)
+	}
+	_, largest := ranking.ListHighest()
+	require.Len(t, largest, 1)
+	ranking.RecordSample([][]*wire.TenantLoad{{{TenantId: 1, SizeBytes: 400}}}, nil)
+	_, largest = ranking.ListHighest()
+	require.EqualValues(t, 400, largest[0].SizeBytes)
 }
 
 func BenchmarkTenantRanking(b *testing.B) {
@@ -39,7 +61,7 @@ func BenchmarkTenantRanking(b *testing.B) {
 	reported := makeTenantReports()
 	b.Run("sample", func(b *testing.B) {
 		for b.Loop() {
-			ranking.RecordSample(reported)
+			ranking.RecordSample(reported, nil)
 		}
 	})
 	b.Run("status", func(b *testing.B) {

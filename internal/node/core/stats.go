@@ -20,11 +20,9 @@ type Stats struct {
 	ReplicaCount, LeaderCount int
 	// LeaderlessCount counts the replicas that know no live leader.
 	LeaderlessCount int
-	// UnderReplicatedCount counts the shards that the node leads, and that have a voter that is not current.
-	UnderReplicatedCount int
-	// UnavailableShardCount covers the whole cluster if IsControllerActive, and is 0 otherwise.
-	UnavailableShardCount uint64
-	IsControllerActive    bool
+	// UnavailableShardCount and UnderReplicatedCount cover the whole cluster if IsControllerActive, and are 0 otherwise.
+	UnavailableShardCount, UnderReplicatedCount uint64
+	IsControllerActive                          bool
 	// Backup is nil unless IsControllerActive, and a continuous backup was ever started.
 	Backup *wire.BackupStatus
 	// Watermark is the lowest of the shards that the node leads, or 0 if it leads none. It omits those that a tenant's own retention holds.
@@ -56,7 +54,7 @@ func (n *Node) encodeDiskSpace() *wire.DiskSpace {
 func (c *incarnation) fillStats(stats *Stats) {
 	stats.IsReady, stats.Stats, stats.LogBytes = true, c.store.Stats(), c.log.Size()
 	stats.ClockOffset, stats.IsClockHealthy = c.store.ClockStatus()
-	stats.UnavailableShardCount, stats.IsControllerActive = c.controller.CountUnavailableShards()
+	stats.UnavailableShardCount, stats.UnderReplicatedCount, stats.IsControllerActive = c.controller.CountShards()
 	stats.Backup = c.controller.GetBackupSummary()
 	hasWatermark := false
 	for _, replica := range c.store.ListReplicas() {
@@ -70,15 +68,8 @@ func (c *incarnation) fillStats(stats *Stats) {
 			stats.LeaderlessCount++
 		}
 	}
-	if replication, err := c.store.GetReplication(c.tasks.ctx, c.id, 0); err != nil {
-		stats.UnderReplicatedCount = stats.LeaderCount
-	} else {
+	if replication, err := c.store.GetReplication(c.tasks.ctx, c.id, 0); err == nil {
 		stats.CeilingHeadroom = replication.GetLowestHeadroom(stats.CeilingHeadroom)
-		for _, led := range replication.LedShards {
-			if led.HasMissingVoter() {
-				stats.UnderReplicatedCount++
-			}
-		}
 	}
 	engine := c.engineSampler.readMetrics(c.node.config.Runtime, c.tasks, c.engine.Metrics)
 	stats.EngineBytes, stats.CompactionDebtBytes = engine.DiskSpaceUsage()+uint64(c.engine.GetValueFiles().Size()), engine.Compact.EstimatedDebt

@@ -6,6 +6,7 @@ package store
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -128,14 +129,21 @@ func (s *Store) collectReplication(ctx context.Context, voter keyspace.NodeID) (
 	for _, node := range silentNodes {
 		result.SilentNodeIds = append(result.SilentNodeIds, uint64(node))
 	}
+	followedShards := map[keyspace.NodeID][]uint64{}
 	for _, collector := range collectors {
 		for _, observation := range collector.observations {
 			if observation.result != nil {
 				result.LedShards = append(result.LedShards, observation.result)
 			} else if voter != 0 {
 				result.OtherShardIds = append(result.OtherShardIds, uint64(observation.slot.id))
+			} else if leader := observation.followedLeader; leader != 0 && leader != s.config.Node && s.peers.GetView().GetPeer(leader).IsAlive() {
+				followedShards[leader] = append(followedShards[leader], uint64(observation.slot.id))
 			}
 		}
+	}
+	for _, leader := range slices.Sorted(maps.Keys(followedShards)) {
+		slices.Sort(followedShards[leader])
+		result.FollowedLeaders = append(result.FollowedLeaders, &wire.FollowedLeader{NodeId: uint64(leader), ShardIds: followedShards[leader]})
 	}
 	return result, nil
 }
@@ -153,6 +161,8 @@ type shardObservation struct {
 	// result is nil unless the replica is a serving leader. requiredIndex is its commit index when that was first seen.
 	result        *wire.ShardReplication
 	requiredIndex uint64
+	// followedLeader is the leader that a replica without a result knows, or 0.
+	followedLeader keyspace.NodeID
 }
 
 func (c *replicationCollector) update() {
@@ -176,7 +186,7 @@ func (o *shardObservation) update(conditions *consensus.Conditions) (isFinal boo
 	}
 	leader := replica.Member.GetLeaderStatus()
 	if leader == nil {
-		o.result = nil
+		o.result, o.followedLeader = nil, replica.Status().Leader
 		return !replica.Status().IsLeader
 	}
 	if o.result == nil {

@@ -42,7 +42,7 @@ type Stats struct {
 	MessagesSent                      uint64
 	SnapshotsSent, SnapshotsInstalled uint64
 	SnapshotBytesSent                 uint64
-	// ReadLatency covers gets, and WriteLatency puts and deletes.
+	// ReadLatency covers gets, and WriteLatency puts and deletes. Both omit failures.
 	ReadLatency, WriteLatency Histogram
 	// CeilingHeadroom is how far the node's best grant is above the timestamps in use. Requests wait once it is negative.
 	CeilingHeadroom time.Duration

@@ -8,6 +8,7 @@ import (
 	"github.com/driftproof/driftproof/internal/base/clusterversion"
 	"github.com/driftproof/driftproof/internal/base/hlc"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/diagnosis"
 	"github.com/driftproof/driftproof/internal/replica/shard"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -86,7 +87,7 @@ func (s *Store) recordResponse(request *wire.Request, response *wire.Response, l
 	if response.Code == wire.Code_CODE_REDIRECT || response.Code == wire.Code_CODE_STALE_ATTEMPT {
 		s.rateLimiter.refundBatch(request)
 	}
-	if response.Code == wire.Code_CODE_REDIRECT || response.Code == wire.Code_CODE_OVERLOADED || response.Code == wire.Code_CODE_SPANS_SHARDS {
+	if response.Code == wire.Code_CODE_REDIRECT || response.Code == wire.Code_CODE_SPANS_SHARDS || diagnosis.IsFailure(response.Code) {
 		return
 	}
 	switch {

@@ -27,7 +27,7 @@ func GenerateSecret() (secret string, hash []byte) {
 
 // errMalformedSecret does not quote the text, which may be a token with a typing error.
 var errMalformedSecret = wire.Errorf(wire.Code_CODE_UNAUTHENTICATED,
-	"the token is malformed: expected %d characters that start with %s", secretLength, secretPrefix)
+	"the token is malformed: expected %d characters that start with %s, followed only by A to Z and 2 to 7", secretLength, secretPrefix)
 
 // ValidateSecret checks the form of a token's text.
 func ValidateSecret(secret string) error {

@@ -145,7 +145,7 @@ func TestVoterThatCannotGrantIsMissing(t *testing.T) {
 				require.Zero(c, status.UnavailableShardCount)
 				require.EqualValues(c, 2, status.UnderReplicatedShardCount)
 				for _, node := range c.Nodes {
-					metric += node.instance.core.ReadStats().UnderReplicatedCount
+					metric += int(node.instance.core.ReadStats().UnderReplicatedCount)
 				}
 				require.Equal(c, 2, metric)
 			})

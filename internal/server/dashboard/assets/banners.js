@@ -37,7 +37,7 @@ const NODE_PROBLEMS = [
     ],
   },
   {
-    name: "beyond the clock bound", isAffected: (node) => node.state === "clock skew",
+    name: "with a clock that is not accepted", isAffected: (node) => node.state === "clock skew",
     describe: (node) => [
       `has a clock that the cluster does not accept, ${formatOffset(node.offset)} from its peers`, "Fix NTP on its machine, which needs no restart. A starting node must first reach its peers.",
     ],
@@ -106,7 +106,7 @@ function describeLaggingReplicas(nodes) {
   const ids = nodes.filter((node) => node.state === "catching up").map((node) => node.id);
   return ids.length > 0
     ? ["idle", `Replicas are catching up on ${formatNodeList(ids)}`, "Stop no other node until that ends."]
-    : ["idle", "A replica lags or is being copied", "Stop no node until that ends. If it lasts, check that each zone has a node, and that all nodes reach each other."];
+    : ["idle", "A replica is missing, lags or cannot sync", "Stop no node until that ends. If it lasts, check that each zone has a node, and that all nodes reach each other."];
 }
 
 export function renderProblems(status, nodes) {

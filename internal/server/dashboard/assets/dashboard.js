@@ -25,6 +25,12 @@ function describeLatency(traffic, unavailableShardCount) {
   return isFailing(traffic) || unavailableShardCount > 0 ? ["Latency, p99", "failing", `of those served: writes ${writes}, ${reads}`, true] : ["Write latency, p99", writes, reads];
 }
 
+// shardCount omits the catalog.
+function describeUnavailableCount({ unavailableShardCount, health }) {
+  return health.unavailableShards.some(({ shardId }) => shardId === "1")
+    ? `${formatCount(unavailableShardCount - 1)} unavailable, and the catalog` : `${formatCount(unavailableShardCount)} unavailable`;
+}
+
 function renderFigures(status, nodes, liveNodes, bound) {
   const { traffic } = status.health;
   const worstClock = liveNodes.toSorted((a, b) => Math.abs(b.offset) - Math.abs(a.offset))[0];
@@ -33,11 +39,11 @@ function renderFigures(status, nodes, liveNodes, bound) {
   const offsets = liveNodes.map((node) => node.offset), spread = Math.max(...offsets) - Math.min(...offsets);
   const figures = [
     ["Live nodes", `${liveNodes.length} of ${nodes.length}`, `in ${formatQuantity(new Set(nodes.map((node) => node.zone)).size, "zone")}`, liveNodes.length < nodes.length],
-    ["Shards", formatCount(status.shardCount), `${formatCount(status.unavailableShardCount)} unavailable`, status.unavailableShardCount > 0],
+    ["Shards", formatCount(status.shardCount), describeUnavailableCount(status), status.unavailableShardCount > 0],
     status.balancingPaused && ["Balancing", "paused", "until cluster resume-balancing"],
     status.backup && describeBackup(status.backup),
-    ["Operations a second", formatCount(traffic.readRate + traffic.writeRate), "gets and writes"],
-    ["Failures a second", formatCount(Math.ceil(traffic.failedRate)), `${formatFailedShare(traffic)} of all responses`, isFailing(traffic)],
+    ["Operations a second", formatCount(traffic.readRate + traffic.writeRate), "gets and writes, without failures"],
+    ["Failures a second", formatCount(Math.ceil(traffic.failedRate)), `${formatFailedShare(traffic)} of all responses${status.unavailableShardCount > 0 ? "; no node sees the timeouts of Go clients" : ""}`, isFailing(traffic)],
     describeLatency(traffic, status.unavailableShardCount),
     worstClock && ["Largest clock offset", formatOffset(worstClock.offset), `node ${worstClock.id}, bound ${formatCount(bound)} ms`, !worstClock.isClockHealthy || spread > bound],
     worstCeiling && ["Ceiling headroom", `${formatCount(worstCeiling.headroom)} ms`, `least, on node ${worstCeiling.id}`, worstCeiling.headroom <= 0],
@@ -85,7 +91,7 @@ function renderRankings(health) {
     ...(isBySize("shard-order") ? health.largestShards : health.hotShards).filter(isAvailable).map((shard) => createShardRow(shard)),
   ].slice(0, MAX_SHARD_ROW_COUNT));
   renderRanking("tenants", ["Tenant", "ID"],
-    (isBySize("tenant-order") ? health.largestTenants : health.hotTenants).map((tenant) => ({ load: tenant, cells: [tenant.name || "–", tenant.tenantId] })));
+    (isBySize("tenant-order") ? health.largestTenants : health.hotTenants).map((tenant) => ({ load: tenant, cells: [`${tenant.name || "–"}${tenant.isDeleted ? " (deleted)" : ""}`, tenant.tenantId] })));
 }
 
 const formatVersion = ({ active, required }) => `version ${active}${required > active ? `, upgrading to ${required}` : ""}`;
@@ -134,7 +140,7 @@ async function refreshStatus() {
     main.classList.toggle("stale", status.catalogUnavailable);
   } catch (error) {
     main.classList.add("stale");
-    renderStatusError(error.message);
+    renderStatusError(error.name === "TimeoutError" ? `no answer within ${REQUEST_TIMEOUT_MS / 1000} s` : error.message.startsWith("HTTP") ? error.message : `the request failed (${error.message})`);
   }
   return true;
 }

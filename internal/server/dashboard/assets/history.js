@@ -50,6 +50,8 @@ function renderSelection() {
 }
 
 function selectPointerTime(event) {
+  // The end of a tap is a pointerleave too.
+  if (event.type === "pointerleave" && event.pointerType === "touch") return;
   pointerTime = event.type === "pointerleave" ? undefined : findPointerTime(event, view);
   renderSelection();
 }

@@ -3,8 +3,8 @@ import { createElement, formatCompact, formatOffset, formatTime, replaceContent 
 const HEIGHT = 170, LEFT = 56, TOP = 8, BOTTOM = HEIGHT - 22;
 const MIN_TICK_DISTANCE = 75;
 const TICK_SECONDS = [15, 30, 60, 120, 300, 600, 900, 1800, 3600, 7200, 10_800, 21_600, 43_200];
-// A line breaks at a gap of over two of the history's steps, each of which is at most 10 s or 1/140 of the axis.
-const MIN_GAP_MS = 25_000, GAP_DIVISOR = 70;
+// A line breaks where over MAX_GAP_MS, and over a tenth of the next sample's period, have no sample.
+const MAX_GAP_MS = 2500;
 
 function createLabel(x, y, anchor, text) {
   return createElement("text", { x, y, "text-anchor": anchor }, text);
@@ -50,7 +50,7 @@ export function findPointerTime(event, { start, end }) {
 // Each of series is { label, field, style }. The samples that band.isMarked selects get a red background.
 // samples are oldest first. The legend has the values of selected, or else of the last.
 export function drawTimePlot({ id, series, band, format = formatCompact, makeScale = makeLinearScale }, { samples, events, start, end, selected }) {
-  const right = document.getElementById(id).clientWidth - 2, maxGap = Math.max(MIN_GAP_MS, (end - start) / GAP_DIVISOR);
+  const right = document.getElementById(id).clientWidth - 2;
   const scale = makeScale(series.flatMap(({ field }) => samples.map((sample) => sample[field])));
   const scaleX = (time) => Math.round(10 * Math.max(LEFT, right - (right - LEFT) * (end - time) / (end - start))) / 10;
   const scaleY = (value) => Math.round(10 * (BOTTOM - (BOTTOM - TOP) * scale.getShare(value))) / 10;
@@ -72,7 +72,8 @@ export function drawTimePlot({ id, series, band, format = formatCompact, makeSca
   for (const { field, style } of series.toReversed()) {
     const commands = samples.map((sample, index) => {
       const previous = samples[index - 1], y = scaleY(sample[field]);
-      const isConnected = previous && sample.unixMs - previous.unixMs <= maxGap && !Number.isNaN(scaleY(previous[field]));
+      const periodMs = 1000 * Math.max(sample.sampleCount, 1);
+      const isConnected = previous && sample.unixMs - periodMs - previous.unixMs <= Math.max(MAX_GAP_MS, periodMs / 10) && !Number.isNaN(scaleY(previous[field]));
       // "h0" makes a single point visible.
       return Number.isNaN(y) ? "" : `${isConnected ? "L" : "M"}${scaleX(sample.unixMs)},${y}${isConnected ? "" : "h0"}`;
     });
