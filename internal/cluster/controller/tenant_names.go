@@ -104,8 +104,8 @@ func (s *termState) findDeletedTenants(ctx context.Context, loads []*wire.Tenant
 	deleted := map[uint64]bool{}
 	for _, load := range loads {
 		if deleted[load.TenantId] = known[load.TenantId]; load.Name != "" && !known[load.TenantId] {
-			_, err := s.catalog.ReadTenantName(ctx, keyspace.TenantID(load.TenantId), 0)
-			deleted[load.TenantId] = wire.CodeOf(err) == wire.Code_CODE_KEY_NOT_FOUND
+			name, err := s.catalog.ReadTenantName(ctx, keyspace.TenantID(load.TenantId), 0)
+			deleted[load.TenantId] = name == "" && err == nil
 		}
 	}
 	s.tenantNames.setDeleted(deleted)

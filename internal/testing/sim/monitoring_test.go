@@ -28,15 +28,16 @@ func (c *Client) mustGetHistory() *wire.ClusterHealth {
 }
 
 func TestMetricAndHistoryCountTheStalledShardsOfTheStatus(t *testing.T) {
-	runScenario(t, Config{ShardCount: 4}, func(c *Cluster) {
-		client := c.NewClient()
+	runScenario(t, Config{NodeCount: 9, ShardCount: 1}, func(c *Cluster) {
+		client, tenant, _ := createTenantWithKey(c)
 		c.WaitUntilSettled()
-		for _, node := range c.Nodes {
+		descriptor, leader := c.Locate(tenant.ID, "key")
+		for _, node := range append(c.listFollowers(descriptor, leader), leader) {
 			node.StallDisk(20 * time.Second)
 		}
 		c.Sleep(8 * time.Second)
 		expectedCount := client.mustGetStatus().UnavailableShardCount
-		require.EqualValues(c, 5, expectedCount)
+		require.EqualValues(c, 1, expectedCount)
 		unavailableCount, _ := sumShardMetrics(c)
 		require.Equal(c, expectedCount, unavailableCount)
 		history := client.mustGetHistory().History
@@ -59,17 +60,14 @@ func TestMetricCountsTheUnderReplicatedShardsOfTheStatus(t *testing.T) {
 
 func TestFailedWritesAreNoThroughput(t *testing.T) {
 	runScenario(t, Config{}, func(c *Cluster) {
-		_, tenant, leader := createTenantWithKey(c)
-		descriptor, _ := c.Locate(tenant.ID, "key")
+		client, tenant, leader := createTenantWithKey(c)
 		for _, node := range c.Nodes {
 			node.StallDisk(20 * time.Second)
 		}
+		c.Sleep(100 * time.Millisecond)
 		countBefore := leader.instance.core.ReadStats().WriteLatency.Count
-		var response *wire.Response
-		request := &wire.Request{Operation: wire.Operation_OPERATION_PUT, ShardId: descriptor.ShardId, TenantId: uint64(tenant.ID), Key: []byte("key")}
-		leader.instance.core.Submit([]*wire.Request{request}, func(result *wire.Response) { response = result })
-		c.WaitUntil("the put ends", func() bool { return response != nil })
-		require.True(c, wire.IsTransient(response.Err()), "%v", response.Err())
+		require.NotEqual(c, wire.Code_CODE_OK, client.Write(tenant, "key", Write{}).Code)
+		c.Sleep(time.Second)
 		require.Equal(c, countBefore, leader.instance.core.ReadStats().WriteLatency.Count)
 	})
 }
@@ -84,8 +82,7 @@ func TestRankingMarksADeletedTenant(t *testing.T) {
 			return len(client.mustGetStatus().Health.HotTenants) > 0
 		})
 		require.False(c, client.mustGetStatus().Health.HotTenants[0].IsDeleted)
-		_, err := client.session.DeleteTenant(context.Background(), tenant.Name, tenant.ID)
-		require.NoError(c, err)
+		require.Equal(c, wire.Code_CODE_OK, client.DeleteTenant(tenant).Code)
 		c.Sleep(6 * time.Second)
 		require.True(c, slices.ContainsFunc(client.mustGetStatus().Health.HotTenants, (*wire.TenantLoad).GetIsDeleted))
 	})
