@@ -103,21 +103,26 @@ func TestNodeJSCallQueue(t *testing.T) {
 		require.True(t, slices.ContainsFunc(results, func(result reply) bool { return result.Error.Code == "overloaded" }), "no call was refused unsent")
 	})
 
-	t.Run("RefusedTenantBlocksNoOther", func(t *testing.T) {
-		var hasServedOther atomic.Bool
-		store := f.connectToHandler(t, time.Minute, func(writer http.ResponseWriter, request *http.Request) {
-			if strings.Contains(request.URL.Path, "/other/") {
-				hasServedOther.Store(true)
+	for name, refusedTenantCount := range map[string]uint64{"RefusedTenantBlocksNoOther": 1, "SixRefusedTenantsBlockNoOther": 6} {
+		t.Run(name, func(t *testing.T) {
+			var hasServedOther atomic.Bool
+			store := f.connectToHandler(t, time.Minute, func(writer http.ResponseWriter, request *http.Request) {
+				if strings.Contains(request.URL.Path, "/other/") {
+					hasServedOther.Store(true)
+				}
+				if hasServedOther.Load() {
+					confirmWrite(writer)
+				} else {
+					refuseRequest(writer)
+				}
+			})
+			var calls []call
+			for index := range refusedTenantCount {
+				calls = append(calls, makeDeletions(store, "refused", 2+index, 8*maxCallsPerTenant)...)
 			}
-			if hasServedOther.Load() {
-				confirmWrite(writer)
-			} else {
-				refuseRequest(writer)
+			for _, result := range store.driver.runCalls(append(calls, makeDeletions(store, "other", 1, 1)...)...) {
+				require.Nil(t, result.Error)
 			}
 		})
-		calls := append(makeDeletions(store, "refused", 1, 8*maxCallsPerTenant), makeDeletions(store, "other", 2, 1)...)
-		for _, result := range store.driver.runCalls(calls...) {
-			require.Nil(t, result.Error)
-		}
-	})
+	}
 }

@@ -74,15 +74,13 @@ export class Session {
   readonly #tokenFile: string | undefined;
   readonly #attempts = new Set<Attempt>();
   readonly #queue: CallQueue;
-  /** The key is the tenant_id of the calls, if they have one. */
-  readonly #tenantQueues = new Map<unknown, CallQueue>();
   #nodeIndex: number;
   #token: string | undefined;
   #isClosed = false;
 
   constructor(nodes: Node[], token: string | undefined, tokenFile: string | undefined, timeoutMs: number) {
     this.timeoutMs = timeoutMs;
-    this.#queue = new CallQueue(MAX_CONCURRENT_CALLS, timeoutMs);
+    this.#queue = new CallQueue(MAX_CONCURRENT_CALLS, MAX_CONCURRENT_CALLS_PER_TENANT, timeoutMs);
     this.#nodes = nodes;
     this.#nodeIndex = randomInt(nodes.length);
     this.#tokenFile = tokenFile;
@@ -134,17 +132,8 @@ export class Session {
   }
 
   /** Runs call once request's tenant and the client have a free slot. Its timeout starts then. */
-  async runCall<Result>(request: Request, call: (backoff: Backoff) => Promise<Result>): Promise<Result> {
-    const tenantId = request.query.tenant_id;
-    const tenantQueue = this.#tenantQueues.get(tenantId) ?? new CallQueue(MAX_CONCURRENT_CALLS_PER_TENANT, this.timeoutMs);
-    this.#tenantQueues.set(tenantId, tenantQueue);
-    try {
-      return await tenantQueue.runCall(() => this.#queue.runCall(() => call(new Backoff(this.timeoutMs))));
-    } finally {
-      if (this.#tenantQueues.get(tenantId)?.isEmpty) {
-        this.#tenantQueues.delete(tenantId);
-      }
-    }
+  runCall<Result>(request: Request, call: (backoff: Backoff) => Promise<Result>): Promise<Result> {
+    return this.#queue.runCall(request.query.tenant_id, () => call(new Backoff(this.timeoutMs)));
   }
 
   /** It must be called within runCall. */
