@@ -1,6 +1,6 @@
 package rebuild
 
-// A few nodes keep the last plan that an operator was shown, in memory. A rebuild without the same nodes loses no more than that.
+// A few nodes keep the last plan that an operator was shown, on their disks. A rebuild without the same nodes loses no more than that.
 
 import (
 	"bytes"

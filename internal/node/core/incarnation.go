@@ -279,7 +279,7 @@ func (c *incarnation) listQuarantined() (ids []keyspace.NodeID) {
 	return ids
 }
 
-// maintainDirectory saves the cluster version and the reservations, deletes the data of former IDs once no shard needs it,
+// maintainDirectory saves the cluster version, the reservations and the shown plan, deletes the data of former IDs once no shard needs it,
 // and fails once this ID is lost. It is the only task that changes the identity.
 func (c *incarnation) maintainDirectory(ctx context.Context) error {
 	directory, runtime := c.node.directory, c.node.config.Runtime
@@ -289,6 +289,11 @@ func (c *incarnation) maintainDirectory(ctx context.Context) error {
 		}
 		if err := c.node.saveReservations(); err != nil {
 			return err
+		}
+		if plan := c.node.findUnsavedPlan(); plan != nil {
+			if err := directory.SaveShownPlan(plan); err != nil {
+				return err
+			}
 		}
 		if c.node.membership.IsLost(c.id) {
 			return errRetired

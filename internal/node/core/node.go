@@ -148,7 +148,7 @@ type Node struct {
 	taskCounts [taskKindCount]atomic.Int64
 
 	declarations declarationTable
-	// shownPlan is wire.ReplicaInventory.ShownPlan.
+	// shownPlan is the wire.ReplicaInventory.ShownPlan that this process has received. It is nil if only the data directory has one.
 	shownPlan atomic.Pointer[wire.ShownPlan]
 	// attemptedPlan is wire.ReplicaInventory.AttemptedPlan.
 	attemptedPlan atomic.Pointer[wire.AttemptedPlan]

@@ -1,10 +1,12 @@
 package core
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/base/clusterversion"
 	"github.com/driftproof/driftproof/internal/cluster/membership"
 	"github.com/driftproof/driftproof/internal/cluster/rebuild"
 	"github.com/driftproof/driftproof/internal/replica/lease"
@@ -153,10 +155,30 @@ func (c *incarnation) handleRebuildStep(request *wire.Request) (*wire.ReplicaInv
 		c.node.attemptedPlan.Store(step.AttemptedPlan)
 		return &wire.ReplicaInventory{}, nil
 	case step.ShownPlan != nil:
-		c.node.shownPlan.Store(step.ShownPlan)
-		return &wire.ReplicaInventory{}, nil
+		return &wire.ReplicaInventory{}, c.recordShownPlan(request, step.ShownPlan)
 	}
 	return c.getInventoryPage(step.Cursor)
+}
+
+// recordShownPlan returns once maintainDirectory has saved plan or a later one.
+func (c *incarnation) recordShownPlan(request *wire.Request, plan *wire.ShownPlan) error {
+	ctx, cancel := c.withRequestTimeout(request)
+	defer cancel()
+	c.node.shownPlan.Store(plan)
+	for c.node.findUnsavedPlan() != nil {
+		if c.node.config.Runtime.WaitForTick(ctx, maintenanceInterval) != nil {
+			return wire.Errorf(wire.Code_CODE_UNAVAILABLE, "node %d has not saved the plan of the rebuild; check its disk", c.id)
+		}
+	}
+	return nil
+}
+
+// findUnsavedPlan returns nil before clusterversion.Guarded, whose data directory has no such record.
+func (n *Node) findUnsavedPlan() *wire.ShownPlan {
+	if plan := n.shownPlan.Load(); plan != n.directory.GetShownPlan() && clusterversion.Gate(n.directory.GetClusterVersion).IsActive(clusterversion.Guarded) {
+		return plan
+	}
+	return nil
 }
 
 func (c *incarnation) getInventoryPage(cursor *wire.ReplicaCursor) (inventory *wire.ReplicaInventory, err error) {
@@ -168,7 +190,7 @@ func (c *incarnation) getInventoryPage(cursor *wire.ReplicaCursor) (inventory *w
 	}
 	inventory.Replicas, inventory.NextCursor, err = c.statusPollCache.inventoryPager.SelectPage(cursor, inventory.Replicas, c.node.config.Runtime.Uint64)
 	if inventory.NextCursor == nil {
-		inventory.ShownPlan, inventory.AttemptedPlan = c.node.shownPlan.Load(), c.node.attemptedPlan.Load()
+		inventory.ShownPlan, inventory.AttemptedPlan = cmp.Or(c.node.shownPlan.Load(), c.node.directory.GetShownPlan()), c.node.attemptedPlan.Load()
 	}
 	return inventory, err
 }

@@ -1,10 +1,6 @@
 package datadir
 
 import (
-	"errors"
-	"fmt"
-	"io/fs"
-
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -24,18 +20,10 @@ func (d *Directory) SaveAbsentNodes(absent *wire.AbsentNodes) error {
 
 // loadAbsentNodes ignores the record of another cluster.
 func (d *Directory) loadAbsentNodes() error {
-	payload, err := readRecord(d.fileSystem, d.getPath(absentNodesName))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
 	absent := &wire.AbsentNodes{}
-	if err := absent.UnmarshalVT(payload); err != nil {
-		return fmt.Errorf("decode %s: %w", absentNodesName, err)
-	}
-	if absent.ClusterId == d.Identity().ClusterId {
+	isFound, err := d.readMessage(absentNodesName, absent)
+	if isFound && absent.ClusterId == d.Identity().ClusterId {
 		d.absentNodes.Store(absent)
 	}
-	return nil
+	return err
 }

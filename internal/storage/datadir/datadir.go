@@ -6,6 +6,7 @@
 //	addresses        the address book, which is only a hint
 //	absent-nodes     the IDs of the nodes that are lost or inactive
 //	reservations     the declarations of lost nodes that are in progress (S3)
+//	shown-plan       the last plan of a rebuild that an operator was shown
 //	engine/, log/    storage; each has an OWNER file with the disk token
 //	*.staging/       storage under construction
 //	*.quarantine-N/  rolled-back storage of the former node ID N (S4)
@@ -47,9 +48,10 @@ type Directory struct {
 	lock         io.Closer
 	// identity is immutable, and is replaced only after its successor is durable.
 	identity atomic.Pointer[wire.Identity]
-	// absentNodes and reservations are published in the same way.
+	// absentNodes, reservations and shownPlan are published in the same way.
 	absentNodes  atomic.Pointer[wire.AbsentNodes]
 	reservations atomic.Pointer[wire.Reservations]
+	shownPlan    atomic.Pointer[wire.ShownPlan]
 	// isTokenNew is set once this process has generated a disk token.
 	isTokenNew bool
 }
@@ -102,6 +104,9 @@ func (d *Directory) recover(wallTime time.Duration) error {
 		return err
 	}
 	if err := d.loadReservations(); err != nil {
+		return err
+	}
+	if err := d.loadShownPlan(); err != nil {
 		return err
 	}
 	if err := d.AdjustBallast(); err != nil {

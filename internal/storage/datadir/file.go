@@ -120,3 +120,17 @@ func checkExists(fileSystem vfs.FS, path string) (bool, error) {
 	}
 	return err == nil, err
 }
+
+// readMessage decodes the record file name into message, unless that file does not exist.
+func (d *Directory) readMessage(name string, message interface{ UnmarshalVT([]byte) error }) (isFound bool, err error) {
+	payload, err := readRecord(d.fileSystem, d.getPath(name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	if err := message.UnmarshalVT(payload); err != nil {
+		return false, fmt.Errorf("decode %s: %w", name, err)
+	}
+	return true, nil
+}

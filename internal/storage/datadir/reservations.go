@@ -1,10 +1,6 @@
 package datadir
 
 import (
-	"errors"
-	"fmt"
-	"io/fs"
-
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -26,16 +22,10 @@ func (d *Directory) SaveReservations(declarations []*wire.Declaration) error {
 }
 
 func (d *Directory) loadReservations() error {
-	payload, err := readRecord(d.fileSystem, d.getPath(reservationsName))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
 	record := &wire.Reservations{}
-	if err := record.UnmarshalVT(payload); err != nil {
-		return fmt.Errorf("decode %s: %w", reservationsName, err)
+	isFound, err := d.readMessage(reservationsName, record)
+	if isFound {
+		d.reservations.Store(record)
 	}
-	d.reservations.Store(record)
-	return nil
+	return err
 }

@@ -9,7 +9,11 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-func TestRebuildRefusesAPlanThatHasBecomeWorse(t *testing.T) {
+func TestRebuildRefusesAPlanThatHasBecomeWorse(t *testing.T) { testWorsePlan(t, false) }
+
+func TestShownPlanSurvivesARestartOfAllNodes(t *testing.T) { testWorsePlan(t, true) }
+
+func testWorsePlan(t *testing.T, restartsNodes bool) {
 	runScenario(t, rebuildConfig, func(c *Cluster) {
 		f := newSettledFixture(c)
 		c.Sleep(time.Second)
@@ -27,6 +31,13 @@ func TestRebuildRefusesAPlanThatHasBecomeWorse(t *testing.T) {
 			span.CompleteUntil = inventory.Floor
 		}
 		require.NoError(c, submitToNode(c, keeper, wire.Operation_OPERATION_REBUILD_STEP, &wire.RebuildStep{ShownPlan: inventory.ShownPlan}).Err())
+		for _, node := range c.Nodes {
+			if restartsNodes && node != f.leader && node != f.acknowledging {
+				node.Kill()
+				node.Start()
+				c.Sleep(5 * time.Second)
+			}
+		}
 		_, err = f.client.Rebuild(true, f.leader, f.acknowledging)
 		require.ErrorContains(c, err, "may now lose more than its last plan said")
 		requireNotLost(c, f.leader)
