@@ -81,9 +81,9 @@ type Authenticator struct {
 	// confirmedAt is the last time that ObserveLogLength found the table complete, or nil.
 	confirmedAt atomic.Pointer[time.Time]
 	// appendLock keeps this node's changes from competing for one sequence number.
-	appendLock     *semaphore.Weighted
-	controlLimiter controlLimiter
-	issuedTenants  issuedTenants
+	appendLock                                     *semaphore.Weighted
+	controlLimiter, directoryLimiter, relayLimiter taskLimiter
+	issuedTenants                                  issuedTenants
 	// wasSuspended belongs to Run, which logs the start and the end of each suspension of loaded tokens.
 	wasSuspended bool
 }

@@ -8,23 +8,32 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// The control requests in progress of one tenant's tokens, and of all tokens but admin, which get half of a node's control tasks.
-const maxTenantControlCount, maxTotalControlCount = 1 << 12, 1 << 15
+// taskLimits bounds one kind of request in progress, for one tenant's tokens and for all tokens but admin. totalCount is below the node's own limit.
+type taskLimits struct {
+	kind                    string
+	tenantCount, totalCount int
+}
 
-// controlLimiter keeps control tasks free for nodes and administrators. Its zero value is valid.
-type controlLimiter struct {
+var (
+	controlLimits   = taskLimits{"catalog", 1 << 12, 1 << 15}
+	directoryLimits = taskLimits{"directory", 1 << 10, 1 << 13}
+	relayLimits     = taskLimits{"relayed", 1 << 11, 7 << 9}
+)
+
+// taskLimiter keeps tasks free for other tenants, nodes and administrators. Its zero value is valid.
+type taskLimiter struct {
 	mutex      sync.Mutex
 	totalCount int
 	// tenantCounts has no zero value. The tokens without a tenant share ID 0.
 	tenantCounts map[uint64]int
 }
 
-func (l *controlLimiter) beginRequest(tenantID uint64) error {
+func (l *taskLimiter) beginRequest(tenantID uint64, limits taskLimits) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if count := l.tenantCounts[tenantID]; count >= maxTenantControlCount || l.totalCount >= maxTotalControlCount {
-		return wire.Errorf(wire.Code_CODE_OVERLOADED, "the caller has %d catalog requests in progress, and all tokens %d; the limits are %d and %d",
-			count, l.totalCount, maxTenantControlCount, maxTotalControlCount)
+	if count := l.tenantCounts[tenantID]; count >= min(limits.tenantCount, limits.totalCount-l.totalCount) {
+		return wire.Errorf(wire.Code_CODE_OVERLOADED, "the caller has %d %s requests in progress, and all tokens %d; the limits are %d and %d",
+			count, limits.kind, l.totalCount, limits.tenantCount, limits.totalCount)
 	}
 	if l.tenantCounts == nil {
 		l.tenantCounts = map[uint64]int{}
@@ -34,7 +43,7 @@ func (l *controlLimiter) beginRequest(tenantID uint64) error {
 	return nil
 }
 
-func (l *controlLimiter) endRequest(tenantID uint64) {
+func (l *taskLimiter) endRequest(tenantID uint64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.totalCount--
@@ -46,11 +55,26 @@ func (l *controlLimiter) endRequest(tenantID uint64) {
 
 // admitControl counts a token's request that needs a control task until countedRespond is called, or else refuses it.
 func (g *guard) admitControl(request *wire.Request, respond func(*wire.Response)) (countedRespond func(*wire.Response), isAdmitted bool) {
+	return g.admitTask(&g.authenticator.controlLimiter, controlLimits, request, respond)
+}
+
+// findTaskLimiter returns nil unless request is a relay or a directory request that admitTask would count.
+func (g *guard) findTaskLimiter(request *wire.Request) (*taskLimiter, taskLimits) {
+	switch {
+	case (request.RelayToNodeId == 0 && request.Operation != wire.Operation_OPERATION_DIRECTORY) || g.principal.permits(AccessAdmin, false):
+		return nil, taskLimits{}
+	case request.RelayToNodeId != 0:
+		return &g.authenticator.relayLimiter, relayLimits
+	}
+	return &g.authenticator.directoryLimiter, directoryLimits
+}
+
+func (g *guard) admitTask(limiter *taskLimiter, limits taskLimits, request *wire.Request, respond func(*wire.Response)) (countedRespond func(*wire.Response), isAdmitted bool) {
 	if g.principal.permits(AccessAdmin, false) {
 		return respond, true
 	}
-	limiter, tenantID := &g.authenticator.controlLimiter, g.principal.token.Tenant.GetId()
-	if err := limiter.beginRequest(tenantID); err != nil {
+	tenantID := g.principal.token.Tenant.GetId()
+	if err := limiter.beginRequest(tenantID, limits); err != nil {
 		respond(wire.ErrorResponse(err).WithID(request.Id))
 		return nil, false
 	}

@@ -48,3 +48,24 @@ func TestControlRequestsOfATenantAreLimitedOverAllStreams(t *testing.T) {
 	require.Equal(t, wire.Code_CODE_OK, sendControl(wire.TokenRole_TOKEN_ROLE_READ_ONLY))
 	require.Equal(t, wire.Code_CODE_OK, sendControl(wire.TokenRole_TOKEN_ROLE_ADMIN))
 }
+
+func TestOneTenantLeavesRelaysAndDirectoryRequestsToOthers(t *testing.T) {
+	// The counts are the node's own limits.
+	for nodeLimit, request := range map[int]*wire.Request{
+		1 << 12: {Operation: wire.Operation_OPERATION_PING, RelayToNodeId: 2}, 1 << 14: {Operation: wire.Operation_OPERATION_DIRECTORY},
+	} {
+		authenticator, pendingCount := NewAuthenticator(Config{}), 0
+		sendRequests := func(principal *Principal, count int) {
+			submit := authenticator.GuardStream(t.Context(), principal, func(requests []*wire.Request, _ func(*wire.Response)) { pendingCount += len(requests) })
+			for range count {
+				submit([]*wire.Request{request.CloneVT()}, func(response *wire.Response) { require.Equal(t, wire.Code_CODE_OVERLOADED, response.Code) })
+			}
+		}
+		sendRequests(newTokenPrincipal(wire.TokenRole_TOKEN_ROLE_READ_ONLY), nodeLimit)
+		require.LessOrEqual(t, pendingCount, nodeLimit/2)
+		other := newTokenPrincipal(wire.TokenRole_TOKEN_ROLE_READ_ONLY)
+		other.token.Tenant, pendingCount = &wire.Tenant{Id: ownTenantID + 1}, 0
+		sendRequests(other, 100)
+		require.Equal(t, 100, pendingCount)
+	}
+}

@@ -40,6 +40,18 @@ func (g *guard) submitRequests(requests []*wire.Request, respond func(*wire.Resp
 	if g.view != nil {
 		respond = g.view.filterRoutes(respond)
 	}
+	uncounted := requests[:0]
+	for _, request := range requests {
+		if limiter, limits := g.findTaskLimiter(request); limiter == nil {
+			uncounted = append(uncounted, request)
+		} else if respond, isAdmitted := g.admitTask(limiter, limits, request, respond); isAdmitted {
+			g.submitAdmitted([]*wire.Request{request}, respond)
+		}
+	}
+	g.submitAdmitted(uncounted, respond)
+}
+
+func (g *guard) submitAdmitted(requests []*wire.Request, respond func(*wire.Response)) {
 	revocation, permitted := g.principal.CheckValidity(), requests[:0]
 	var reads, uncheckedWrites []*wire.Request
 	for index, request := range requests {
