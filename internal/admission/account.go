@@ -63,6 +63,9 @@ func (a *Account) GetHeldBytes() int64 {
 // GetMaxCallBytes returns the size of the largest HTTP or gRPC request that the node has memory for.
 func (a *Account) GetMaxCallBytes() int64 { return min(2*a.Calls.capacity, wire.MaxMessageBytes) }
 
+// GetMaxCallCount returns a number of concurrent calls that no connection has the memory for.
+func (a *Account) GetMaxCallCount() uint32 { return uint32(a.Small.capacity / GoroutineBytes) }
+
 // GetParallelBytes returns the bytes in execution that the largest charge covers. A longer batch executes that much at a time.
 func (a *Account) GetParallelBytes() int64 { return a.Calls.getMaxCharge() / requestWeight }
 

@@ -28,11 +28,14 @@ func NewGRPCServer(config Config, options ...grpc.ServerOption) *grpc.Server {
 		unary, streams = slices.Insert(unary, 0, guard.serveUnary), slices.Insert(streams, 0, guard.serveStream)
 	}
 	options = append(options, grpc.InTapHandle(func(ctx context.Context, info *tap.Info) (context.Context, error) {
-		if ctx = attachCallHeaders(ctx, info.Header); config.Authenticator == nil {
-			return ctx, nil
+		ctx = attachCallHeaders(ctx, info.Header)
+		if err := admitUnanswered(ctx); err != nil || config.Authenticator == nil {
+			return ctx, err
 		}
 		return checkMethod(ctx, info)
 	}))
+	// gRPC counts a call until it has sent the status, so this bounds the errors behind a slow reader. Admission refuses calls well below it.
+	options = append(options, grpc.MaxConcurrentStreams(config.Account.GetMaxCallCount()))
 	if config.InjectFaults != nil {
 		unary = append(unary, config.InjectFaults)
 	}

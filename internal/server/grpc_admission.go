@@ -18,6 +18,19 @@ import (
 // headerOverheadBytes is the memory of a header beside its name and value.
 const headerOverheadBytes = 128
 
+// failedCallBytes is what gRPC keeps of a call, beside its headers, until it has sent the error.
+const failedCallBytes = 2 << 10
+
+// admitUnanswered refuses a call of a client that does not read. A handler's error holds no reservation, and gRPC queues it without a limit.
+// It does limit the refusals of a tap handle, by reading no more from the connection.
+func admitUnanswered(ctx context.Context) error {
+	caller, _ := peer.FromContext(ctx)
+	if !connlimit.FindConnection(caller.LocalAddr).TryChargeUnanswered(failedCallBytes + getCallHeaders(ctx).byteCount) {
+		return convertToGRPCError(wire.Errorf(wire.Code_CODE_OVERLOADED, "the connection has not read the responses to its earlier calls"))
+	}
+	return nil
+}
+
 // admitUnary serves a unary method as a stream of one message each way, which is the same on the wire. A unary handler
 // would return before gRPC has sent its response, and nothing would then show that its call was canceled.
 func admitUnary(config *Config, method grpc.MethodDesc, interceptor grpc.UnaryServerInterceptor) grpc.StreamHandler {

@@ -28,6 +28,9 @@ type Connection struct {
 	receivedBytes atomic.Int64
 	// sentBytes is the sum of the counts that Write has returned.
 	sentBytes atomic.Int64
+	// isWriting is set during Write. unansweredBytes is the connection's part of Limiter.unansweredBytes.
+	isWriting       atomic.Bool
+	unansweredBytes atomic.Int64
 	// requestCount is the number of requests in progress.
 	requestCount atomic.Int32
 	// isAwaitingTurn is set during AwaitHandshake.
@@ -177,12 +180,15 @@ func (c *Connection) GetReceivedBytes() int64 {
 // Write sends buffer in parts, so that GetSentBytes shows the progress of a slow reader.
 func (c *Connection) Write(buffer []byte) (count int, err error) {
 	const maxPartBytes = 64 << 10
+	c.isWriting.Store(true)
 	for count < len(buffer) && err == nil {
 		var partBytes int
 		partBytes, err = c.TCPConn.Write(buffer[count:min(count+maxPartBytes, len(buffer))])
 		count += partBytes
 		c.sentBytes.Add(int64(partBytes))
 	}
+	c.isWriting.Store(false)
+	c.releaseUnanswered()
 	return count, err
 }
 

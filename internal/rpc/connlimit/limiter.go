@@ -11,6 +11,7 @@ import (
 	"net"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/base/ratelimit"
@@ -67,6 +68,8 @@ type Limiter struct {
 	handshakePeriod time.Duration
 	handshakes      *handshakeLimiter
 	ownerRates      ratelimit.Buckets[any]
+	// unansweredBytes is the sum of the charges of TryChargeUnanswered.
+	unansweredBytes atomic.Int64
 
 	mutex   sync.Mutex
 	classes [ClassCount]classState
