@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -63,5 +64,43 @@ func TestDrainDoesNotCancelADecommission(t *testing.T) {
 		require.Equal(c, wire.NodeMode_NODE_MODE_DECOMMISSIONED, progress.Mode)
 		_, err = session.SetNodeMode(t.Context(), id, wire.NodeMode_NODE_MODE_ACTIVE.Enum())
 		require.NoError(c, err)
+	})
+}
+
+func TestLateAdditionOfARetiredNodeLosesNoWrite(t *testing.T) {
+	runScenario(t, Config{NodeCount: 9}, func(c *Cluster) {
+		f := newSettledFixture(c)
+		retired := f.findSpare(f.lagging)
+		// The node still exchanges frames with its peers, but sends no report and so does not learn of its retirement.
+		for _, other := range listOthers(c, retired) {
+			c.GetLink(retired, other).DropsCalls = true
+		}
+		id := retired.id
+		_, err := f.client.session.SetNodeMode(t.Context(), id, wire.NodeMode_NODE_MODE_DECOMMISSIONED.Enum())
+		require.NoError(c, err)
+		c.WaitUntil("the node is retired", func() bool {
+			return !slices.ContainsFunc(f.client.mustGetStatus().Nodes, func(node *wire.NodeStatus) bool { return node.Node.Id == uint64(id) && !node.Retired })
+		})
+		// Without reports, the controller does not remove the learner.
+		for _, node := range c.Nodes {
+			for _, other := range listOthers(c, node) {
+				c.GetLink(node, other).DropsCalls = other != retired
+			}
+		}
+		require.NoError(c, f.client.ChangeReplicas(f.original, id, f.lagging.id))
+		wasVoter := false
+		for range 100 {
+			f.client.MustPut(f.tenant, "key")
+			c.Sleep(20 * time.Millisecond)
+			descriptor, _ := c.Locate(f.tenant.ID, "key")
+			wasVoter = wasVoter || descriptor.FindByNode(id).IsVoter()
+		}
+		require.True(c, wasVoter)
+		retired.WipeDisk()
+		c.HealNetwork()
+		c.WaitUntil("the shard has three voters on other nodes", func() bool {
+			descriptor, _ := c.Locate(f.tenant.ID, "key")
+			return descriptor.FindByNode(id) == nil && descriptor.IsStable() && len(descriptor.Replicas) == 3
+		})
 	})
 }
