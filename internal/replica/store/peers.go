@@ -21,7 +21,7 @@ func (s *Store) HandleFrame(from keyspace.NodeID, frame []byte) {
 			reader.err = s.heartbeats.receiveHeartbeat(from, origin, heartbeat, now)
 		}
 		if reader.err == nil && s.admitFrame(from, origin, now) {
-			s.receiveMessages(from, origin.Boot, &reader)
+			s.receiveMessages(from, origin.Boot, &reader, now)
 		}
 	case kind == frameHeartbeat:
 		reader.err = s.heartbeats.receiveHeartbeat(from, origin, reader.remaining, now)
@@ -49,19 +49,25 @@ func (s *Store) admitFrame(from keyspace.NodeID, origin lease.Origin, now hlc.Re
 	return admission == lease.Admitted
 }
 
-func (s *Store) receiveMessages(from keyspace.NodeID, boot lease.BootID, reader *frameReader) {
-	envelopesByWorker := make([][]envelope, len(s.workers))
+func (s *Store) receiveMessages(from keyspace.NodeID, boot lease.BootID, reader *frameReader, now hlc.Reading) {
+	inputs := make([]input, len(s.workers))
 	for len(reader.remaining) > 0 {
 		id, message := reader.readMessage()
 		if reader.err != nil {
 			return
 		}
-		worker := s.getWorkerIndex(id)
-		envelopesByWorker[worker] = append(envelopesByWorker[worker], envelope{node: from, shard: id, message: message, boot: boot})
+		received := envelope{node: from, shard: id, message: message, boot: boot}
+		if entryBytes := measureEntries(received); entryBytes == 0 || !s.isAppendQueueFull(id, now) {
+			item := &inputs[s.getWorkerIndex(id)]
+			item.envelopes, item.entryBytes = append(item.envelopes, received), item.entryBytes+entryBytes
+		}
 	}
-	for index, envelopes := range envelopesByWorker {
-		if len(envelopes) > 0 {
-			s.workers[index].post(input{envelopes: envelopes})
+	for index, item := range inputs {
+		if item.entryBytes > 0 {
+			s.inboxEntryBytes.Add(item.entryBytes)
+		}
+		if len(item.envelopes) > 0 {
+			s.workers[index].post(item)
 		}
 	}
 }

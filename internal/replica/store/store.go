@@ -134,13 +134,15 @@ type Store struct {
 	receiver      snapshotReceiver
 	backlogs      backlogScheduler
 	spaceGuard    spaceGuard
-	pruner        *pruner
-	scheduler     *admission.Scheduler[*shard.Call]
-	rateLimiter   rateLimiter
-	writeLoad     writeLoad
-	safePoints    safePoints
-	counters      counters
-	ticker        ticker
+	// inboxEntryBytes is the size of the received entries that no worker has dispatched yet.
+	inboxEntryBytes atomic.Int64
+	pruner          *pruner
+	scheduler       *admission.Scheduler[*shard.Call]
+	rateLimiter     rateLimiter
+	writeLoad       writeLoad
+	safePoints      safePoints
+	counters        counters
+	ticker          ticker
 }
 
 // Bootstrap durably writes node's founding replicas of shards. It must precede the first Open.

@@ -15,10 +15,12 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// input is one item of a worker's inbox. Exactly one field is set.
+// input is one item of a worker's inbox. Exactly one of calls, envelopes and action is set.
 type input struct {
 	calls     []*shard.Call
 	envelopes []envelope
+	// entryBytes is the part of Store.inboxEntryBytes that envelopes hold.
+	entryBytes int64
 	// action runs in the worker's cycle, or not at all once the store has stopped.
 	action func()
 }
@@ -206,6 +208,9 @@ func (w *worker) dispatch(item input) {
 			writeCount += len(envelope.message.Raft.GetEntries())
 			w.deliver(envelope)
 		}
+	}
+	if item.entryBytes > 0 {
+		w.store.inboxEntryBytes.Add(-item.entryBytes)
 	}
 	for _, call := range item.calls {
 		if !w.isWriteRound && call.Request.IsWrite() {

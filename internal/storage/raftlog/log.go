@@ -258,6 +258,13 @@ func (l *Log) SyncedSequence() Sequence { return Sequence(l.syncedSequence.Load(
 // Size returns the total size of the segment files, spares included.
 func (l *Log) Size() int64 { return l.size.Load() }
 
+// GetBufferedBytes returns the size of the records that await the next Sync.
+func (l *Log) GetBufferedBytes() int64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return int64(len(l.pending.data))
+}
+
 // Sync makes all earlier mutations durable, and returns SyncedSequence. It does
 // no I/O if there is none, or only changes of Commit.
 func (l *Log) Sync() (Sequence, error) {
