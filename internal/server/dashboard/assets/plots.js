@@ -5,6 +5,8 @@ const MIN_TICK_DISTANCE = 75;
 const TICK_SECONDS = [15, 30, 60, 120, 300, 600, 900, 1800, 3600, 7200, 10_800, 21_600, 43_200];
 // A line breaks where over MAX_GAP_MS, and over a tenth of the next sample's period, have no sample.
 const MAX_GAP_MS = 2500;
+// The present sample has no sampleCount, and may follow a stored one of this many seconds.
+const STORED_SECONDS = 10;
 
 function createLabel(x, y, anchor, text) {
   return createElement("text", { x, y, "text-anchor": anchor }, text);
@@ -72,7 +74,7 @@ export function drawTimePlot({ id, series, band, format = formatCompact, makeSca
   for (const { field, style } of series.toReversed()) {
     const commands = samples.map((sample, index) => {
       const previous = samples[index - 1], y = scaleY(sample[field]);
-      const periodMs = 1000 * Math.max(sample.sampleCount, 1);
+      const periodMs = 1000 * (sample.sampleCount || STORED_SECONDS);
       const isConnected = previous && sample.unixMs - periodMs - previous.unixMs <= Math.max(MAX_GAP_MS, periodMs / 10) && !Number.isNaN(scaleY(previous[field]));
       // "h0" makes a single point visible.
       return Number.isNaN(y) ? "" : `${isConnected ? "L" : "M"}${scaleX(sample.unixMs)},${y}${isConnected ? "" : "h0"}`;
