@@ -7,7 +7,7 @@ A file describes the code of its time. [docs/](../README.md#documentation) descr
 | --- | --- |
 | `decisions` | A design, and the options that lost |
 | `measurements` | A series of runs, and what it showed |
-| `reviews` | An independent review or trial. [Verdicts](reviews/verdicts.md) has the outcome of the problems that were known at commit `457dfda` |
+| `reviews` | An independent review or trial. [Verdicts](reviews/verdicts.md) has the outcome of each loss, wrong answer, crash and security hole that was known at commit `4d6a9338` |
 | `bugs` | One bug: its symptom, cause and fix |
 
 After you add a file, run `scripts/index-journal.sh > journal/INDEX.md`.

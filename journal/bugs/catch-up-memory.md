@@ -16,4 +16,4 @@ Backlogs of up to 16 KiB are exempt, so elections do not wait. Raft tolerates lo
 
 **Cost.** That catch-up took about 14 s, against about 8 s in the failed attempt, in one run each on a busy machine. If the shard's other follower fails meanwhile, its current reads also wait for the grant.
 
-**Left.** The budget is for each leading node, so a follower of very many nodes can receive more. Nothing bounds the entries in flight to a follower that is slow but drops none.
+**Left.** The budget is for each leading node, so a follower of very many nodes can receive more. The follower [now bounds](slow-follower-queues-all-entries.md) what it queues.

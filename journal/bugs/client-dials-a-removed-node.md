@@ -1,6 +1,6 @@
 # A Go client keeps dialing a removed node
 
-**Found** while examining a lead about `filterDirectory`, in the [verdicts](../reviews/verdicts.md).
+**Found** while examining a lead about `filterDirectory`.
 
 **Symptom.** On real nodes, a client dialed the address 4 times in 20 s. No put failed. Addresses that drop packets were not measured.
 

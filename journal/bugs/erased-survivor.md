@@ -17,4 +17,4 @@ Refusing the snapshot instead would have kept the left half from its majority fo
 
 **Cost.** The disk space stays in use for a second or more, and its release takes one more flush. The engine has a new record, so remainders need cluster version 3.
 
-**Limits.** A remainder has only the applied writes, which is what the plan states. A shown plan is forgotten if all five of its nodes restart.
+**Limits.** A remainder has only the applied writes, which is what the plan states. A shown plan [was forgotten](shown-plan-is-forgotten.md) if all five of its nodes restarted.

@@ -4,7 +4,7 @@ Found by an independent model that tested the limits of a secured node. 68,000 w
 
 **Cause.** All callers shared one limit.
 
-**Fix.** A tenant has 4,096 such requests on the streams of a node, and all tokens but `admin` 32,768. Relays and directory requests still share their limits.
+**Fix.** A tenant has 4,096 such requests on the streams of a node, and all tokens but `admin` 32,768. Relays and directory requests got theirs [later](tenant-fills-relays.md).
 
 **Test.** `TestControlRequestsOfATenantAreLimitedOverAllStreams`.
 

@@ -20,4 +20,4 @@ Keeping the bytes in the share of calls in progress was rejected, because one sl
 
 **Cost.** Each gRPC call takes one shared mutex up to four times, which was not timed. Without the slow link, on a busy machine, 204 of 30,000 gets were refused.
 
-**Not counted.** Error responses, which need no flow-control window. A client that sends calls and never reads its socket was not tested.
+**Not counted.** Error responses, which need no flow-control window. They were [bounded later](unread-grpc-errors-exceed-memory.md).

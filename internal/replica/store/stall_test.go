@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftproof/driftproof/internal/testing/knownissue"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -23,5 +24,17 @@ func TestStalledWorkerRefusesNewCalls(t *testing.T) {
 		require.NotZero(f, f.store.GetLatestStall())
 		require.Len(f, responses, 1)
 		require.Equal(f, wire.Code_CODE_UNAVAILABLE, (<-responses).Code)
+	})
+}
+
+func TestHungReadCountsAsAStall(t *testing.T) {
+	runWithStore(t, func(f *storeFixture) {
+		resumed := make(chan struct{})
+		defer close(resumed)
+		f.runUnlocked(func() {
+			f.store.reads.getPool.Submit(func() { <-resumed })
+			time.Sleep(3 * workerStallTimeout)
+		})
+		require.NotZero(knownissue.ExpectFailure(f.T), f.store.GetLatestStall(), "no stall ends the client streams, so the read is not repeated elsewhere")
 	})
 }

@@ -15,7 +15,7 @@ func sumShardMetrics(c *Cluster) (unavailableCount, underReplicatedCount uint64)
 	for _, node := range c.Nodes {
 		stats := node.instance.core.ReadStats()
 		unavailableCount += stats.UnavailableShardCount
-		underReplicatedCount += uint64(stats.UnderReplicatedCount)
+		underReplicatedCount += stats.UnderReplicatedCount
 	}
 	return unavailableCount, underReplicatedCount
 }

@@ -1,0 +1,11 @@
+# A drifting range can stop spreading (open)
+
+**Found** when the controller's new poll changed the simulator's schedules.
+
+**Symptom.** After 10 s, the first three of six nodes lead 19 to 40% of the range's puts in half of 24 seeds, and 62 to 91% in the others. Commit `4d6a9338` misses the test's limit of 75% with 8 of 24 seeds. The test's three seeds passed by chance.
+
+**Cause, from one trace.** Placement paused for 7 s while no node counted as busy, although one shard had half of the requests.
+
+**Failed attempt.** Keeping a shard's load parts for 10 s after its split changed none of the five failing seeds.
+
+**Test.** `TestDriftingRangeSpreadsWithinTenSeconds` requires the limit of the mean of 20 seeds. The limit for each seed is expected to fail.
