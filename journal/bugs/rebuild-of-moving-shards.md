@@ -22,5 +22,5 @@ If a node has joined since the attempt began, it fails with `unavailable` instea
 
 **Leads.**
 
-- Rebuilds of over 2,200 shards with bounds of 4 KiB stopped half done, with "has a majority without the lost nodes" or "may now lose more than its last plan said". Cause 1 would explain both. Those runs were not repeated with the fix.
+- Rebuilds of over 2,200 shards with bounds of 4 KiB stopped half done, with "has a majority without the lost nodes" or "may now lose more than its last plan said". Cause 1 would explain both. With the fix, two runs with 4,096 such shards on four shared cores had neither refusal. Both timed out after 120 s, and the one that was repeated then completed in 12 s.
 - By reading: a plan can list a shard whose removed voter is destroyed while the others have only logged the end of the joint configuration. `CommitLog` then restores its majority, so it is not replaced.

@@ -37,7 +37,7 @@ A *marked* test is [expected to fail](../../docs/testing.md#known-issues). The [
 | A rollback of all disks issues tenant, snapshot and token IDs again | [Fixed](../bugs/tenant-id-is-reused-after-a-burst.md) | `TestIDsAreNotIssuedAgainAfterARollback`, `TestIDsOfABurstAreNotIssuedAgain` and `TestIDOfAnUndoneTokenRevokesNoOther`, after `cluster upgrade`. If the clocks go back too, no node can know the later IDs |
 | A repeat after the retention applies again | [Fixed](../bugs/late-attempt-beyond-retention.md) | `TestWriteIsRefusedOnceCleanupHasPassedItsFirstAttempt`, for a caller that names its first attempt. A handle that is opened anew by name addresses the new tenant on purpose |
 | A node of cluster version 3 ignores a cursor's flag, so a scan omits a delete | Fixed | Such nodes are refused as peers. `TestEarlierCursorReportsAKeyThatWasPutAndDeleted` |
-| A rebuild of over 2,200 shards with long bounds stops half done | [Fixed](../bugs/rebuild-of-moving-shards.md) | `TestRebuildDoesNotCommitTheLogOfAShardThatMovesBetweenAnswers` covers its probable cause |
+| A rebuild of over 2,200 shards with long bounds stops half done | [Fixed](../bugs/rebuild-of-moving-shards.md) | `TestRebuildDoesNotCommitTheLogOfAShardThatMovesBetweenAnswers` covers its probable cause. One run with 3,188 of 4,096 shards had neither refusal, and on four shared cores completed after one timeout |
 | A rebuild's plan lists a healthy shard that is leaving a joint configuration | Not a bug | By reading, the rebuild commits that shard's log and does not replace it. The plan overstates the loss |
 | Timestamps follow most clocks if those are wrong for over 64 s, or at a common start | [Impossible](../bugs/brief-clock-error-reaches-timestamps.md#what-no-node-can-detect) | The nodes see the same as after a correction or a downtime. The order of writes holds |
 | Two small zones that restart inside a partition stamp with their wrong clocks | [Impossible](../bugs/refuted-clock-in-partition.md) | They are a quorum with only their wall clocks, exactly as after the loss of the large zone, when they must serve |
