@@ -96,6 +96,7 @@ func (a *Archive) PlanSpans(ctx context.Context, runtime task.Runtime, at hlc.Ti
 }
 
 // VisitGenerations passes visit the plan for the end of each complete generation, newest first, until it returns false or an error.
+// That is the end of the catalog's window, which the plan of another span may not reach (Plan.Covers).
 // Together they have every section that a restorable timestamp needs. An older generation that was pruned meanwhile is no error.
 func (a *Archive) VisitGenerations(ctx context.Context, runtime task.Runtime, visit func(_ *Plan, window Window) (bool, error)) error {
 	latest, err := a.ReadLatest(ctx)
@@ -108,7 +109,12 @@ func (a *Archive) VisitGenerations(ctx context.Context, runtime task.Runtime, vi
 	}
 	for index, generation := range slices.Backward(complete) {
 		window, continues := Window{hlc.Timestamp(generation.RestorableFrom), hlc.Timestamp(generation.RestorableUntil)}, false
-		plan, err := a.planGeneration(ctx, runtime, latest, generation, window.Until, nil)
+		at, spans := window.Until, []keyspace.Span(nil)
+		// Unless the next generation continues the window, the windows of single tenants can extend to the chain's end.
+		if index == len(complete)-1 || complete[index+1].RestorableFrom > generation.RestorableUntil {
+			at, spans = hlc.Max, []keyspace.Span{keyspace.TenantSpan(keyspace.CatalogTenant)}
+		}
+		plan, err := a.planGeneration(ctx, runtime, latest, generation, at, spans)
 		if err == nil {
 			continues, err = visit(plan, window)
 		}

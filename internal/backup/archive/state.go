@@ -56,12 +56,15 @@ func (a *Archive) FindLastTimestamp(ctx context.Context, runtime task.Runtime, n
 			versions = append(versions, item.CloneVT()) // item would keep the buffer of its whole section.
 		})
 		slices.SortFunc(versions, CompareItems)
-		end := window.Until
+		end := plan.Timestamp
 		for _, version := range slices.Backward(versions) {
 			tenant := &wire.Tenant{}
-			if end >= window.From && !version.Deleted && tenant.UnmarshalVT(version.Value) == nil && (id == 0 || id == tenant.Id) {
-				last = end
-				break
+			if !version.Deleted && tenant.UnmarshalVT(version.Value) == nil && (id == 0 || id == tenant.Id) {
+				reach := min(end, hlc.Timestamp(plan.last.getReach([]keyspace.Span{keyspace.TenantSpan(keyspace.TenantID(tenant.Id))})))
+				if reach >= max(window.From, hlc.Timestamp(version.Timestamp)) {
+					last = reach
+					break
+				}
 			}
 			end = hlc.Timestamp(version.Timestamp) - 1
 		}

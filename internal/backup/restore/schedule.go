@@ -24,11 +24,6 @@ func (r *Run) verifyGenerations(ctx context.Context, opened *archive.Archive) er
 	if r.config.Options.Tenant != "" {
 		isSelected = tenantSet{uint64(keyspace.CatalogTenant), r.tenants[0].Id}.overlapsSection
 	}
-	if !r.source.Covers(keyspace.Span{}) { // The tenant's timestamp is beyond the windows of all keys.
-		if err := r.verifySections(ctx, &r.source.SectionList, isSelected); err != nil {
-			return err
-		}
-	}
 	return classifyArchiveError(opened.VisitGenerations(ctx, r.config.Runtime, func(plan *archive.Plan, _ archive.Window) (bool, error) {
 		return true, r.verifySections(ctx, &plan.SectionList, isSelected)
 	}))
