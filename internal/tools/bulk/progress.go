@@ -38,9 +38,11 @@ type Progress struct {
 	output io.Writer
 	// linePrefix erases the previous report on a terminal, where a report has no newline.
 	linePrefix string
+	hasPrinted atomic.Bool
 }
 
 // StartProgress reports to output until Stop: on one line that it redraws on a terminal, else on a new line each time.
+// No report precedes the job's first line or record, because any output of a rollback means that it has started.
 func StartProgress(output io.Writer, isTerminal bool) *Progress {
 	ctx, cancel := context.WithCancel(context.Background())
 	p := &Progress{startedAt: time.Now(), cancel: cancel, output: output}
@@ -55,7 +57,9 @@ func StartProgress(output io.Writer, isTerminal bool) *Progress {
 				p.print("")
 				return
 			case <-ticks:
-				p.print(p.Summarize() + ending)
+				if p.hasPrinted.Load() || p.recordCount.Load() > 0 {
+					p.print(p.Summarize() + ending)
+				}
 			}
 		}
 	})
@@ -71,6 +75,7 @@ func (p *Progress) Stop() {
 // Printf prints one line between reports.
 func (p *Progress) Printf(format string, arguments ...any) {
 	p.print(fmt.Sprintf(format, arguments...) + "\n")
+	p.hasPrinted.Store(true)
 }
 
 func (p *Progress) print(text string) {
