@@ -215,7 +215,9 @@ type BackupRecord struct {
 	FlushedUntil uint64 `protobuf:"fixed64,8,opt,name=flushed_until,json=flushedUntil,proto3" json:"flushed_until,omitempty"`
 	// The timestamp of each round whose manifests this cluster may continue: the last that it has recorded or been started with,
 	// and those of its later rounds. A copy of the cluster has other rounds (P5). Empty before cluster version 5.
-	OwnUntils     []uint64 `protobuf:"fixed64,9,rep,packed,name=own_untils,json=ownUntils,proto3" json:"own_untils,omitempty"`
+	OwnUntils []uint64 `protobuf:"fixed64,9,rep,packed,name=own_untils,json=ownUntils,proto3" json:"own_untils,omitempty"`
+	// The rounds below this timestamp began before cluster version 5, so own_untils cannot have them.
+	RecordedSince uint64 `protobuf:"fixed64,10,opt,name=recorded_since,json=recordedSince,proto3" json:"recorded_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -311,6 +313,13 @@ func (x *BackupRecord) GetOwnUntils() []uint64 {
 		return x.OwnUntils
 	}
 	return nil
+}
+
+func (x *BackupRecord) GetRecordedSince() uint64 {
+	if x != nil {
+		return x.RecordedSince
+	}
+	return 0
 }
 
 type ChangeBackupRequest struct {
@@ -673,7 +682,7 @@ const file_internal_wire_continuous_backup_proto_rawDesc = "" +
 	"max_lag_ns\x18\x04 \x01(\x03R\bmaxLagNs\"8\n" +
 	"\fBackupWindow\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x06R\x04from\x12\x14\n" +
-	"\x05until\x18\x02 \x01(\x06R\x05until\"\xea\x02\n" +
+	"\x05until\x18\x02 \x01(\x06R\x05until\"\x91\x03\n" +
 	"\fBackupRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
@@ -686,7 +695,9 @@ const file_internal_wire_continuous_backup_proto_rawDesc = "" +
 	"\awindows\x18\a \x03(\v2$.driftproof.internal.v1.BackupWindowR\awindows\x12#\n" +
 	"\rflushed_until\x18\b \x01(\x06R\fflushedUntil\x12\x1d\n" +
 	"\n" +
-	"own_untils\x18\t \x03(\x06R\townUntils\"\x89\x01\n" +
+	"own_untils\x18\t \x03(\x06R\townUntils\x12%\n" +
+	"\x0erecorded_since\x18\n" +
+	" \x01(\x06R\rrecordedSince\"\x89\x01\n" +
 	"\x13ChangeBackupRequest\x12B\n" +
 	"\bsettings\x18\x01 \x01(\v2&.driftproof.internal.v1.BackupSettingsR\bsettings\x12.\n" +
 	"\x13delete_old_versions\x18\x02 \x01(\bR\x11deleteOldVersions\"\x12\n" +

@@ -71,6 +71,7 @@ func (m *BackupRecord) CloneVT() *BackupRecord {
 	r.Hold = m.Hold
 	r.HoldRunningNs = m.HoldRunningNs
 	r.FlushedUntil = m.FlushedUntil
+	r.RecordedSince = m.RecordedSince
 	if rhs := m.Windows; rhs != nil {
 		tmpContainer := make([]*BackupWindow, len(rhs))
 		for k, v := range rhs {
@@ -352,6 +353,12 @@ func (m *BackupRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RecordedSince != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RecordedSince))
+		i--
+		dAtA[i] = 0x51
 	}
 	if len(m.OwnUntils) > 0 {
 		for iNdEx := len(m.OwnUntils) - 1; iNdEx >= 0; iNdEx-- {
@@ -825,6 +832,9 @@ func (m *BackupRecord) SizeVT() (n int) {
 	}
 	if len(m.OwnUntils) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.OwnUntils)*8)) + len(m.OwnUntils)*8
+	}
+	if m.RecordedSince != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1408,6 +1418,16 @@ func (m *BackupRecord) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field OwnUntils", wireType)
 			}
+		case 10:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordedSince", wireType)
+			}
+			m.RecordedSince = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RecordedSince = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2645,6 +2665,16 @@ func (m *BackupRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field OwnUntils", wireType)
 			}
+		case 10:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordedSince", wireType)
+			}
+			m.RecordedSince = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RecordedSince = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -131,6 +131,9 @@ func (c *Catalog) BeginBackupRound(ctx context.Context, version uint64, movesHol
 func (t *transaction) addOwnUntil(record *wire.BackupRecord, until uint64) {
 	// A controller of an earlier version would not record its rounds.
 	if t.root.ClusterVersion.GetState().Active >= clusterversion.Guarded {
+		if len(record.OwnUntils) == 0 && record.Settings != nil {
+			record.RecordedSince = uint64(t.readAt)
+		}
 		untils := append(slices.DeleteFunc(slices.Clone(record.OwnUntils), func(other uint64) bool { return other == until }), until)
 		record.OwnUntils = untils[max(len(untils)-maxOwnUntilCount, 0):]
 	}
@@ -145,7 +148,7 @@ type HoldSelector func(hold hlc.Timestamp, isExpiring bool) hlc.Timestamp
 func (c *Catalog) RecordBackupProgress(ctx context.Context, version uint64, windows []*wire.BackupWindow, until hlc.Timestamp, selectHold HoldSelector) error {
 	return c.updateBackup(ctx, version, func(t *transaction, record *wire.BackupRecord) error {
 		// safeguard: P5-own-history
-		if uint64(until) > record.FlushedUntil && len(record.OwnUntils) > 0 && !slices.Contains(record.OwnUntils, uint64(until)) {
+		if uint64(until) > record.FlushedUntil && uint64(until) >= record.RecordedSince && len(record.OwnUntils) > 0 && !slices.Contains(record.OwnUntils, uint64(until)) {
 			return fmt.Errorf("the store has manifests up to timestamp %d from another history of this cluster: a clone, or this one before a rollback of its disks; "+
 				"start the backup with another prefix, or repeat 'driftproof backup start' once no clone uses this one", until)
 		}
