@@ -6,11 +6,14 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/client"
+	"github.com/driftproof/driftproof/internal/testing/knownissue"
 	"github.com/driftproof/driftproof/internal/tools/localcluster"
 )
 
@@ -36,6 +39,35 @@ func (f *fixture) checkLateCreation(t *testing.T) {
 	deliver()
 	_, err := f.admin.Tenant(newContext(t), created.Name)
 	require.ErrorIs(t, err, client.ErrTenantNotFound, "the delayed attempt created the tenant again")
+}
+
+func (f *fixture) checkCreationAfterAFailedAttempt(t *testing.T) {
+	p, store, tenant := f.startProxiedTenant(t)
+	// A second client's request for the name follows the first attempt, whose outcome is unknown.
+	other := f.connect(t, f.listURLs(), nil)
+	deleted := other.openObject("create_tenant", tenant.Name+"2")
+	other.requireWrite("delete_tenant", deleted.Name, deleted.ID)
+	p.setFaults(makeRefusal("outcome_unknown"))
+	require.NotEqual(t, deleted.ID, store.openObject("create_tenant", deleted.Name).ID)
+}
+
+// The proxy answers the second attempt as a node does after cleanup has passed the first, and the cluster's time has jumped by an hour.
+func TestRepeatStaysBelowAnAppliedAttemptAfterTheTimeHasJumped(t *testing.T) {
+	t.Parallel()
+	for _, tested := range []*language{python, nodeJS} {
+		f := startFixture(t, tested)
+		p, store, tenant := f.startProxiedTenant(t)
+		appliedAt := tenant.requireWrite("put", "a", []byte("1")) + 1
+		p.setFaults(makeRefusal("outcome_unknown"), func(e *exchange) {
+			e.Header().Set("Driftproof-Timestamp", appliedAt.Add(time.Hour).String())
+			makeResponse(http.StatusPreconditionFailed, `{"code": "stale_attempt", "message": "injected"}`)(e)
+		}, makeRefusal("disk_full"))
+		store.driver.runCalls(tenant.makeCall("put", "a", []byte("2")))
+		exchanges := p.listExchanges()
+		firstAttempt, err := strconv.ParseUint(exchanges[len(exchanges)-1].request.Header.Get("Driftproof-First-Attempt"), 10, 64)
+		require.NoError(t, err)
+		require.LessOrEqual(knownissue.ExpectFailure(t), client.Timestamp(firstAttempt), appliedAt, "the repeat would apply the write again")
+	}
 }
 
 func checkAttemptsBeyondTheRetention(t *testing.T, tested *language) {

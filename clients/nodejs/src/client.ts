@@ -10,6 +10,7 @@ import {
   requireInteger,
   requireType,
 } from "./encoding.js";
+import { CATALOG_RESULT_MS } from "./first-attempt.js";
 import type { ClientOptions, ClusterWatchOptions, CreateTenantOptions, ListTenantsOptions, OpenTenantOptions } from "./options.js";
 import type { Document, Event } from "./results.js";
 import { Scope } from "./scope.js";
@@ -76,7 +77,8 @@ export class Client extends Scope {
 
   async createTenant(name: string, options: CreateTenantOptions = {}): Promise<Tenant> {
     const body = { ...encodeOptions(options, ["groupDelimiter", "groupDepth"]), name: requireType("name", name, "string") };
-    return this.#decodeTenant(await this.session.sendWrite(this.makeRequest("POST", "/tenants", {}, body)));
+    const request = this.makeRequest("POST", "/tenants", {}, body);
+    return this.#decodeTenant(await this.session.sendWrite(request, undefined, CATALOG_RESULT_MS));
   }
 
   async listTenants(options: ListTenantsOptions = {}): Promise<Tenant[]> {

@@ -119,10 +119,14 @@ export class Session {
   }
 
   /** Every attempt has the same key, so a repeat returns the first result. */
-  async sendWrite(request: Request, idempotencyKey: string = randomUUID()): Promise<Document> {
+  async sendWrite(request: Request, idempotencyKey: string = randomUUID(), resultMs = 0): Promise<Document> {
     const headers = { ...request.headers, "Idempotency-Key": idempotencyKey };
     const response = await this.runCall(request, (backoff) =>
-      this.sendAttempts({ ...request, headers, isWrite: true, firstAttempt: new FirstAttempt(this.timestamp) }, backoff, readDocument),
+      this.sendAttempts(
+        { ...request, headers, isWrite: true, firstAttempt: new FirstAttempt(this.timestamp, resultMs) },
+        backoff,
+        readDocument,
+      ),
     );
     return response.content;
   }

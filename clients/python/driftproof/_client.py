@@ -8,6 +8,7 @@ from typing import Any, Self, Unpack
 
 from ._connections import Node
 from ._encoding import encode_decimal, encode_header_value, encode_options, format_path_segment, require_type
+from ._first_attempt import CATALOG_RESULT_MILLISECONDS
 from ._options import ClusterWatchOptions, CreateTenantOptions, ListTenantsOptions, OpenTenantOptions
 from ._results import Event
 from ._scope import Scope
@@ -75,7 +76,8 @@ class Client(Scope):
 
     def create_tenant(self, name: str, **options: Unpack[CreateTenantOptions]) -> Tenant:
         body = encode_options(options, CreateTenantOptions) | {"name": require_type("name", name, str)}
-        return self._decode_tenant(self._session.send_write(self._make_request("POST", "/tenants", body=body)))
+        request = self._make_request("POST", "/tenants", body=body)
+        return self._decode_tenant(self._session.send_write(request, result_milliseconds=CATALOG_RESULT_MILLISECONDS))
 
     def list_tenants(self, **options: Unpack[ListTenantsOptions]) -> list[Tenant]:
         document = self._session.fetch_document(self._make_request("GET", "/tenants", encode_options(options, ListTenantsOptions)))

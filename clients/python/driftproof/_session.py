@@ -101,10 +101,10 @@ class Session:
     def fetch_document(self, request: Request) -> Any:
         return self.send_request(request).content
 
-    def send_write(self, request: Request, idempotency_key: str | None = None) -> Any:
+    def send_write(self, request: Request, idempotency_key: str | None = None, result_milliseconds: int = 0) -> Any:
         """Every attempt has the same key, so a repeat returns the first result."""
         request.headers["Idempotency-Key"] = idempotency_key or make_idempotency_key()
-        request.is_write, request.first_attempt = True, FirstAttempt(self.timestamp)
+        request.is_write, request.first_attempt = True, FirstAttempt(self.timestamp, result_milliseconds)
         return self.fetch_document(request)
 
     def send_request(

@@ -44,11 +44,17 @@ func (s subject) makeKey() string { return lastChangePrefix + string(s) }
 // admitChange refuses a request from before the last one for changed, and otherwise records it as the last.
 // The caller first looks for the request's own result. The record is committed even if the update then fails.
 func (t *transaction) admitChange(origin Origin, changed subject) error {
+	return t.admitChangeIf(true, origin, changed)
+}
+
+// admitChangeIf is admitChange, but admits a request from before the last one unless hasEffect is set. The caller must then store its result.
+func (t *transaction) admitChangeIf(hasEffect bool, origin Origin, changed subject) error {
 	switch last := t.getItem(changed.makeKey()); {
 	case origin.FirstAttempt == 0 || !t.recordsChanges():
 	// ExpireResults removes only records below this bound.
 	case origin.FirstAttempt < t.readAt.Add(-resultMargin):
 		return wire.Errorf(wire.Code_CODE_STALE_ATTEMPT, "the first attempt of a change of %s must be within the last %v", changed, resultMargin)
+	case !hasEffect:
 	// safeguard: N5-late-change
 	case last != nil && (last.Timestamp == 0 || hlc.Timestamp(last.Timestamp) > origin.FirstAttempt):
 		return wire.Errorf(wire.Code_CODE_STALE_ATTEMPT, "a request for %s has arrived since the first attempt, at timestamp %d", changed, origin.FirstAttempt)

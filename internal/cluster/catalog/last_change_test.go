@@ -100,3 +100,17 @@ func TestLateSettingDoesNotReachALaterTenant(t *testing.T) {
 		}
 	})
 }
+
+func TestConcurrentCreationsOfOneNameNeedNoRepeat(t *testing.T) {
+	runWithGuardedFixture(t, func(f *fixture) {
+		first, second, late := f.beginChange(), f.beginChange(), f.beginChange()
+		_, err := f.catalog.CreateTenant(f.ctx, first, "acme")
+		require.NoError(f, err)
+		_, err = f.catalog.CreateTenant(f.ctx, second, "acme")
+		requireCode(f, wire.Code_CODE_TENANT_EXISTS, err)
+		// The result of an applied attempt may have expired by now.
+		f.advanceFor(12 * time.Minute)
+		_, err = f.catalog.CreateTenant(f.ctx, late, "acme")
+		requireCode(f, wire.Code_CODE_STALE_ATTEMPT, err)
+	})
+}

@@ -29,7 +29,8 @@ func (c *Catalog) CreateGroupedTenant(ctx context.Context, origin Origin, name, 
 		if result, resultVersion = getRecord[wire.ResultRecord](t, resultKey); result != nil {
 			return nil
 		}
-		if err := t.admitChange(origin, changed); err != nil {
+		// A request for a taken name undoes nothing, so concurrent ones need not refuse each other.
+		if err := t.admitChangeIf(t.isNameFree(name), origin, changed); err != nil {
 			return err
 		}
 		if t.root.IsRestoring() {
