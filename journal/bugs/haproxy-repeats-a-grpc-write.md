@@ -9,4 +9,4 @@ Sending the response headers before the write would stop the repeat behind any p
 
 **Test.** `TestGRPCWriteIsNotRepeatedAfterItsNodeFails`.
 
-**Cost.** HAProxy balances gRPC connections instead of calls. A connection to a node that is cut off stays there, as a direct one does.
+**Cost.** HAProxy balances gRPC connections instead of calls. A connection then [stayed on a failed node](haproxy-keeps-grpc-on-a-failed-node.md).

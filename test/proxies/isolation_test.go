@@ -1,10 +1,13 @@
 package proxies
 
 import (
+	"context"
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/driftproof/driftproof/internal/tools/localcluster"
 	"github.com/driftproof/driftproof/internal/tools/localcluster/clustertest"
@@ -27,4 +30,28 @@ func TestNodeThatIsCutOffFailsItsProbe(t *testing.T) {
 	}
 	harness.SetBlockedPeers(t, isolated)
 	probe.RequireSuccess(t, isolated)
+}
+
+// A channel has one connection, and round robin gives each node one of three.
+func TestGRPCChannelLeavesAPausedNodeThroughHAProxy(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	haproxy := f.startHAProxy()
+	var puts []putFunction
+	waitForPut := func(put putFunction) {
+		harness.WaitUntil(t, "a put succeeds", func() bool {
+			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+			defer cancel()
+			return put(ctx, "key") == nil
+		})
+	}
+	for index := range f.Nodes {
+		puts = append(puts, f.newGRPCPut(insecure.NewCredentials(), haproxy.grpcAddress))
+		waitForPut(puts[index])
+	}
+	require.NoError(t, f.Nodes[0].Pause())
+	defer func() { require.NoError(t, f.Nodes[0].Resume()) }()
+	for _, put := range puts {
+		waitForPut(put)
+	}
 }
