@@ -17,7 +17,7 @@ var backupSafeguards = []safeguard{
 		edits: []edit{replace("root.GetRestore() == nil", "true")},
 	},
 	{
-		name: "S7-repeated-writes", guard: inTransfer("TestInterruptedRestoreCanBeRepeated"), expected: `overwrote later writes`,
+		name: "S7-repeated-writes", guard: test{"test/compatibility", "TestOvertakenRestoreIntoAnEarlierReleaseKeepsLaterWrites"}, expected: `overwrote later writes`,
 		edits: []edit{replace("write.StartedAt != 0", "false")},
 	},
 	{
