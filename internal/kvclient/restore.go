@@ -163,14 +163,14 @@ func (s *Session) ReadPassedTime(ctx context.Context, tenant keyspace.TenantID, 
 }
 
 // FenceRollbacks ends the writes of the rollbacks of tenant that started below before, and raises the session above them (I1).
-// It returns the highest fence that a shard already had. Below cluster version 5 it only raises the session.
-func (s *Session) FenceRollbacks(ctx context.Context, tenant keyspace.TenantID, before hlc.Timestamp) (previous hlc.Timestamp, err error) {
+// It returns the highest fence that a shard had from a rollback other than rollbackID. Below cluster version 5 it only raises the session.
+func (s *Session) FenceRollbacks(ctx context.Context, tenant keyspace.TenantID, rollbackID uint64, before hlc.Timestamp) (previous hlc.Timestamp, err error) {
 	s.Observe(before)
 	span := keyspace.TenantSpan(tenant)
 	if summary, err := s.describeLeaders(ctx, span); err != nil || !summary.acceptsRollbackFences {
 		return 0, err
 	}
-	request := &wire.Request{Operation: wire.Operation_OPERATION_FENCE_ROLLBACKS, Since: uint64(before), After: uint64(before)}
+	request := &wire.Request{Operation: wire.Operation_OPERATION_FENCE_ROLLBACKS, Since: uint64(before), After: uint64(before), RollbackId: rollbackID}
 	err = s.db.router.VisitShards(ctx, span, request, func(response *wire.Response) {
 		s.Observe(hlc.Timestamp(response.Timestamp))
 		previous = max(previous, hlc.Timestamp(response.VersionTimestamp))

@@ -84,7 +84,7 @@ const (
 	// steps, after, request_id, first_attempt, is_first_attempt -> timestamp (at or above those of the writes), item_count, unmatched_count.
 	Operation_OPERATION_BULK_WRITE Operation = 28
 	// Makes the shard refuse the tenant's writes with skips_changed_keys whose first_attempt is below since, which is at most after (I1).
-	// Idempotent, from cluster version 5 on. since, after -> timestamp, version_timestamp (the highest earlier since, or 0), route.
+	// Idempotent, from cluster version 5 on. since, after, rollback_id -> timestamp, version_timestamp (the highest since of another rollback, or 0), route.
 	Operation_OPERATION_FENCE_ROLLBACKS Operation = 29
 	// A transaction over any keys of the tenant, to the leader of its primary key, which is key. The steps have ascending keys.
 	// steps, ranges, read_timestamp, tenant_created_at, after, request_id, first_attempt, is_first_attempt
@@ -484,6 +484,8 @@ type Request struct {
 	KeepsLaterWrites bool `protobuf:"varint,462,opt,name=keeps_later_writes,json=keepsLaterWrites,proto3" json:"keeps_later_writes,omitempty"`
 	// A timestamp read also returns passed_time and accepts_rollback_fences.
 	DescribesLeader bool `protobuf:"varint,461,opt,name=describes_leader,json=describesLeader,proto3" json:"describes_leader,omitempty"`
+	// The rollback that sets a fence.
+	RollbackId uint64 `protobuf:"fixed64,463,opt,name=rollback_id,json=rollbackId,proto3" json:"rollback_id,omitempty"`
 	// A get is answered only if the key has a version at exactly at, and then also below the watermark. Cluster version 4 ignores it.
 	RequiresVersionAt bool `protobuf:"varint,53,opt,name=requires_version_at,json=requiresVersionAt,proto3" json:"requires_version_at,omitempty"`
 	// A scan omits the values.
@@ -813,6 +815,13 @@ func (x *Request) GetDescribesLeader() bool {
 		return x.DescribesLeader
 	}
 	return false
+}
+
+func (x *Request) GetRollbackId() uint64 {
+	if x != nil {
+		return x.RollbackId
+	}
+	return 0
 }
 
 func (x *Request) GetRequiresVersionAt() bool {
@@ -2361,7 +2370,7 @@ var File_internal_wire_request_proto protoreflect.FileDescriptor
 
 const file_internal_wire_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/request.proto\x12\x16driftproof.internal.v1\x1a\x1dinternal/wire/diagnosis.proto\x1a\x19internal/wire/shard.proto\x1a\x1binternal/wire/version.proto\"\xc6\x12\n" +
+	"\x1binternal/wire/request.proto\x12\x16driftproof.internal.v1\x1a\x1dinternal/wire/diagnosis.proto\x1a\x19internal/wire/shard.proto\x1a\x1binternal/wire/version.proto\"\xe8\x12\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12?\n" +
 	"\toperation\x18\x02 \x01(\x0e2!.driftproof.internal.v1.OperationR\toperation\x12\x19\n" +
@@ -2406,7 +2415,9 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x13ignores_group_limit\x18F \x01(\bR\x11ignoresGroupLimit\x12-\n" +
 	"\x12skips_changed_keys\x18\xcc\x03 \x01(\bR\x10skipsChangedKeys\x12-\n" +
 	"\x12keeps_later_writes\x18\xce\x03 \x01(\bR\x10keepsLaterWrites\x12*\n" +
-	"\x10describes_leader\x18\xcd\x03 \x01(\bR\x0fdescribesLeader\x12.\n" +
+	"\x10describes_leader\x18\xcd\x03 \x01(\bR\x0fdescribesLeader\x12 \n" +
+	"\vrollback_id\x18\xcf\x03 \x01(\x06R\n" +
+	"rollbackId\x12.\n" +
 	"\x13requires_version_at\x185 \x01(\bR\x11requiresVersionAt\x12\x1b\n" +
 	"\tkeys_only\x184 \x01(\bR\bkeysOnly\x12\x1d\n" +
 	"\n" +

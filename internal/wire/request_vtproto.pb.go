@@ -57,6 +57,7 @@ func (m *Request) CloneVT() *Request {
 	r.SkipsChangedKeys = m.SkipsChangedKeys
 	r.KeepsLaterWrites = m.KeepsLaterWrites
 	r.DescribesLeader = m.DescribesLeader
+	r.RollbackId = m.RollbackId
 	r.RequiresVersionAt = m.RequiresVersionAt
 	r.KeysOnly = m.KeysOnly
 	r.UsageOnly = m.UsageOnly
@@ -657,6 +658,14 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1f
 		i--
 		dAtA[i] = 0xa1
+	}
+	if m.RollbackId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RollbackId))
+		i--
+		dAtA[i] = 0x1c
+		i--
+		dAtA[i] = 0xf9
 	}
 	if m.KeepsLaterWrites {
 		i--
@@ -2643,6 +2652,9 @@ func (m *Request) SizeVT() (n int) {
 	if m.KeepsLaterWrites {
 		n += 3
 	}
+	if m.RollbackId != 0 {
+		n += 10
+	}
 	if m.ReadTimestamp != 0 {
 		n += 10
 	}
@@ -4320,6 +4332,16 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.KeepsLaterWrites = bool(v != 0)
+		case 463:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RollbackId", wireType)
+			}
+			m.RollbackId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RollbackId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 500:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReadTimestamp", wireType)
@@ -8663,6 +8685,16 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.KeepsLaterWrites = bool(v != 0)
+		case 463:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RollbackId", wireType)
+			}
+			m.RollbackId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RollbackId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 500:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReadTimestamp", wireType)

@@ -526,9 +526,11 @@ func (x *ShardState) GetRollbackFences() []*RollbackFence {
 
 // RollbackFence refuses the writes of the rollbacks of one tenant that started below timestamp (I1).
 type RollbackFence struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	TenantId      uint64                 `protobuf:"varint,1,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
-	Timestamp     uint64                 `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	TenantId  uint64                 `protobuf:"varint,1,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	Timestamp uint64                 `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// The rollback that has set it. Two can start at one timestamp.
+	RollbackId    uint64 `protobuf:"fixed64,3,opt,name=rollback_id,json=rollbackId,proto3" json:"rollback_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -573,6 +575,13 @@ func (x *RollbackFence) GetTenantId() uint64 {
 func (x *RollbackFence) GetTimestamp() uint64 {
 	if x != nil {
 		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *RollbackFence) GetRollbackId() uint64 {
+	if x != nil {
+		return x.RollbackId
 	}
 	return 0
 }
@@ -1789,10 +1798,12 @@ const file_internal_wire_shard_proto_rawDesc = "" +
 	"\fhas_expiries\x18. \x01(\bR\vhasExpiries\x12,\n" +
 	"\x12is_watermark_early\x18/ \x01(\bR\x10isWatermarkEarly\x12\x1b\n" +
 	"\tis_pruned\x18F \x01(\bR\bisPruned\x12O\n" +
-	"\x0frollback_fences\x18\xcc\x03 \x03(\v2%.driftproof.internal.v1.RollbackFenceR\x0erollbackFencesJ\x04\b\x05\x10\x06J\x04\b\v\x10\f\"J\n" +
+	"\x0frollback_fences\x18\xcc\x03 \x03(\v2%.driftproof.internal.v1.RollbackFenceR\x0erollbackFencesJ\x04\b\x05\x10\x06J\x04\b\v\x10\f\"k\n" +
 	"\rRollbackFence\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x1c\n" +
-	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\"@\n" +
+	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12\x1f\n" +
+	"\vrollback_id\x18\x03 \x01(\x06R\n" +
+	"rollbackId\"@\n" +
 	"\tGroupSize\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x1d\n" +
 	"\n" +

@@ -139,6 +139,7 @@ func (m *RollbackFence) CloneVT() *RollbackFence {
 	r := new(RollbackFence)
 	r.TenantId = m.TenantId
 	r.Timestamp = m.Timestamp
+	r.RollbackId = m.RollbackId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -937,6 +938,12 @@ func (m *RollbackFence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RollbackId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RollbackId))
+		i--
+		dAtA[i] = 0x19
 	}
 	if m.Timestamp != 0 {
 		i -= 8
@@ -2170,6 +2177,9 @@ func (m *RollbackFence) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TenantId))
 	}
 	if m.Timestamp != 0 {
+		n += 9
+	}
+	if m.RollbackId != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
@@ -3439,6 +3449,16 @@ func (m *RollbackFence) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Timestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RollbackId", wireType)
+			}
+			m.RollbackId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RollbackId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
@@ -6806,6 +6826,16 @@ func (m *RollbackFence) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Timestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RollbackId", wireType)
+			}
+			m.RollbackId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RollbackId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex

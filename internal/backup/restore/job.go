@@ -56,7 +56,7 @@ func (n Node) RunJob(ctx context.Context, job *wire.RestoreJob, store JobStore, 
 		return err
 	}
 	run = NewRun(Config{
-		Target: target, Options: job.Options, Executor: &dispatcher{Node: n, listLiveNodes: listLiveNodes, taskCounts: map[keyspace.NodeID]int{}},
+		ID: job.Id, Target: target, Options: job.Options, Executor: &dispatcher{Node: n, listLiveNodes: listLiveNodes, taskCounts: map[keyspace.NodeID]int{}},
 		Hold: func(ctx context.Context, tenant keyspace.TenantID) (hlc.Timestamp, error) {
 			return store.HoldRestoredTenant(ctx, target.Session.Timestamp(), job.Id, tenant)
 		},
@@ -134,7 +134,7 @@ func (n Node) selectSource(ctx context.Context, opened *archive.Archive, options
 	if at, err = opened.FindLastTimestamp(ctx, n.Runtime, options.Tenant, options.TenantId); err != nil || at == 0 {
 		return source, err
 	}
-	return n.readSource(ctx, opened, at, nil)
+	return n.selectSource(ctx, opened, options, at)
 }
 
 // openArchive returns an archive whose reads each have a timeout, and outlast an outage.

@@ -59,6 +59,8 @@ type Executor interface {
 // Config holds the dependencies of a Run.
 type Config struct {
 	loading.Target
+	// ID distinguishes a rollback's fences from those of others. All processes of one rollback have the same.
+	ID       uint64
 	Options  *wire.RestoreOptions
 	Executor Executor
 	// Hold returns a timestamp at or above the session's, which the watermark of tenant does not pass until the run has ended.

@@ -5,7 +5,7 @@ package restore
 //  1. It fences the earlier rollbacks, whose late writes it would take for a client's.
 //  2. It takes its start above the fences, and holds the tenant there.
 //  3. It fences at its start, which puts every later write above that, whatever the shard's clock.
-//     It gives up if it finds a fence above its first, because that rollback may have written in between.
+//     It gives up if it finds another rollback's fence at or above its first, because that rollback may have written in between.
 //
 // Only then does it report the start, and read the backup.
 
@@ -85,7 +85,7 @@ func (r *Run) beginRollback(ctx context.Context) error {
 	switch previous, err := r.fenceRollbacks(ctx, tenant, startedAt); {
 	case err != nil:
 		return err
-	case previous > firstFence && previous != startedAt:
+	case previous >= firstFence:
 		return wire.Errorf(wire.Code_CODE_CONDITION_FAILED, "another rollback of tenant %q has started at the same time", r.config.Options.Tenant)
 	}
 	r.updateProgress(func(progress *wire.RestoreProgress) { progress.TenantId, progress.StartedAt = id, uint64(startedAt) })
@@ -108,7 +108,7 @@ func (r *Run) fenceEarlierRollbacks(ctx context.Context, tenant keyspace.TenantI
 
 func (r *Run) fenceRollbacks(ctx context.Context, tenant keyspace.TenantID, before hlc.Timestamp) (previous hlc.Timestamp, err error) {
 	err = r.call(ctx, func(ctx context.Context) error {
-		found, err := r.config.Session.FenceRollbacks(ctx, tenant, before)
+		found, err := r.config.Session.FenceRollbacks(ctx, tenant, r.config.ID, before)
 		previous = max(previous, found)
 		return err
 	})

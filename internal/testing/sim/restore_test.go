@@ -315,13 +315,25 @@ func TestVerificationCoversEveryGenerationAndDeletedTenants(t *testing.T) {
 
 // The other rollback starts between this one's first fence and its start, so it could write above that start.
 func TestRollbackYieldsToOneThatStartsAtTheSameTime(t *testing.T) {
+	checkRollbackYields(t, false)
+}
+
+func TestRollbackYieldsToOneWithTheSameStartTimestamp(t *testing.T) {
+	checkRollbackYields(t, true)
+}
+
+func checkRollbackYields(t *testing.T, hasSameStart bool) {
 	runScenario(t, Config{}, func(c *Cluster) {
 		client, expected, _ := startRollbackScenario(c)
 		ctx, runner := context.Background(), restore.Node{Runtime: &c.driver, Logger: slog.New(slog.DiscardHandler)}
 		err := restore.NewRun(restore.Config{
 			Target: loading.Target{Caller: runner, Session: client.session, Runtime: &c.driver}, Options: &wire.RestoreOptions{Tenant: "acme", InPlace: true},
 			Hold: func(context.Context, keyspace.TenantID) (hlc.Timestamp, error) {
-				_, err := client.session.FenceRollbacks(ctx, 1, client.session.Timestamp()+1)
+				otherStart := client.session.Timestamp() + 1
+				_, err := client.session.FenceRollbacks(ctx, 1, 7, otherStart)
+				if hasSameStart {
+					return otherStart, err
+				}
 				return client.session.Timestamp(), err
 			},
 		}, nil).Restore(ctx, &restore.Source{Plan: archive.Plan{ClusterID: "source"}, Catalog: archive.Catalog{Tenants: []*wire.Tenant{{Id: 1, Name: "acme"}}}})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -78,7 +79,7 @@ func (s *TenantSource) RestoreAs(ctx context.Context, job bulk.Job, name string,
 func (s *TenantSource) RollBack(ctx context.Context, job bulk.Job) (client.TenantInfo, error) {
 	var hold *bulk.Hold
 	progress, err := s.runRestore(ctx, job, restore.Config{
-		Options: &wire.RestoreOptions{Tenant: s.name, InPlace: true},
+		ID: rand.Uint64(), Options: &wire.RestoreOptions{Tenant: s.name, InPlace: true},
 		Hold: func(_ context.Context, id client.TenantID) (_ client.Timestamp, err error) {
 			if hold, err = job.StartOrdinaryHold(ctx, job.Cluster.OpenTenant(client.TenantInfo{ID: id, Name: s.name}), bulk.HoldTTL); err != nil {
 				return 0, err
