@@ -38,10 +38,12 @@ None was built, so none has numbers.
 ## What remains
 
 - A plain HTTP or gRPC request that destroys nothing, such as a new limit, works without the header as before, and can then apply late.
+- A write with an idempotency key and no first attempt applies again once the retention has passed (`TestRepeatWithoutAFirstAttemptIsNotAppliedAfterTheRetention`).
+  A node cannot tell it from a new write. A fix must keep every key forever, or refuse all such writes, which breaks every released HTTP and gRPC program that uses a key.
 - A request whose outcome is unknown can still apply within 10 minutes, if no other request for its subject follows.
 - After `stale_attempt` and an unknown outcome, the Python and Node.js clients continue from the current timestamp less the call's age and 2 s. That is wrong only if
   the call has outlasted the retention and the cluster's time has also jumped ahead during it. An exact rule would return `outcome_unknown` whenever an idle
-  client's first node fails, or cost each idle client a read before its write.
+  client's first node fails, or cost each idle client a read before its write (`TestRepeatStaysBelowAnAppliedAttemptAfterTheTimeHasJumped`).
 
 ## Cost
 

@@ -9,6 +9,7 @@ import (
 
 	pb "github.com/driftproof/driftproof/api/driftproof/v1"
 	"github.com/driftproof/driftproof/internal/server/apijson"
+	"github.com/driftproof/driftproof/internal/testing/knownissue"
 	"github.com/driftproof/driftproof/internal/tools/localcluster"
 	"github.com/driftproof/driftproof/test/harness"
 )
@@ -107,4 +108,15 @@ func TestWriteIsRefusedOnceCleanupHasPassedItsFirstAttempt(t *testing.T) {
 	_, err = api.Transact(t.Context(), &pb.TransactRequest{Tenant: "acme", Items: items, IdempotencyKey: "once", FirstAttempt: firstAttempt})
 	require.ErrorContains(t, err, "stale_attempt")
 	require.Equal(t, map[string]string{"key": "created"}, f.readTenant(tenant))
+}
+
+func TestRepeatWithoutAFirstAttemptIsNotAppliedAfterTheRetention(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, fastCleanup)
+	tenant, put := f.createTenant("acme"), harness.Tenant{Name: "acme"}.MakePut("key", "packed")
+	require.NotEmpty(t, put.IdempotencyKey)
+	put.RequireSuccess(t, f.Nodes[0])
+	f.waitForWatermark(tenant, f.put(tenant, "key", "delivered"))
+	put.SendWithRetry(t.Context(), f.Nodes[0])
+	require.Equal(knownissue.ExpectFailure(t), "delivered", f.readTenant(tenant)["key"])
 }
