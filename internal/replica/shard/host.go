@@ -109,9 +109,9 @@ type Call struct {
 	MaxStepCount int
 	// IsOverQuota refuses the call if it has a put, unless it repeats an applied write.
 	IsOverQuota bool
-	// RefusesAbsentKeys does the same if it deletes a key without a value.
-	RefusesAbsentKeys bool
-	Timing            Timing
+	// IsOverfull does the same if it deletes a key without a value, or would store only a retry record.
+	IsOverfull bool
+	Timing     Timing
 
 	// firstClock is the clock when the call was first stamped, or 0.
 	firstClock hlc.Timestamp

@@ -15,7 +15,7 @@ type Quota struct {
 	WriteRate float64
 	// IsFull refuses the tenant's puts.
 	IsFull bool
-	// IsOverfull also refuses its deletes of keys without a value.
+	// IsOverfull also refuses its other writes that would store something and remove no value.
 	IsOverfull bool
 }
 
@@ -53,12 +53,25 @@ func (b *byteBucket) limitSteps(request *wire.Request) int {
 	return len(request.Steps)
 }
 
+// measureCharge returns the bytes that request and its first stepCount steps may store.
+func (q Quota) measureCharge(request *wire.Request, stepCount int) int {
+	byteCount := request.MeasureWrites(stepCount).GetTotal()
+	hasRetryRecord := request.Operation == wire.Operation_OPERATION_ATOMIC_BATCH || (request.Operation == wire.Operation_OPERATION_TRANSACT && byteCount > 0)
+	if q.IsFull && !request.SkipsChangedKeys && request.HasPut() { // The shard refuses it, and the tenant needs its rate for deletes.
+		byteCount = 0
+	}
+	if hasRetryRecord {
+		return max(byteCount, len(request.Key))
+	}
+	return byteCount
+}
+
 // take returns a refusal, or nil. It admits a write of any size unless the bucket is empty, and then leaves a deficit.
 func (b *byteBucket) take(request *wire.Request, stepCount int, now time.Duration) *wire.Response {
 	if b == nil {
 		return nil
 	}
-	byteCount := request.MeasureWrites(stepCount).GetTotal()
+	byteCount := b.getQuota().measureCharge(request, stepCount)
 	if byteCount == 0 {
 		return nil
 	}
@@ -86,7 +99,7 @@ func (b *byteBucket) refund(request *wire.Request, stepCount int) {
 	if b != nil && request.IsRateLimited() {
 		b.mutex.Lock()
 		defer b.mutex.Unlock()
-		b.spentBytes = max(b.spentBytes-float64(request.MeasureWrites(stepCount).GetTotal()), 0)
+		b.spentBytes = max(b.spentBytes-float64(b.quota.measureCharge(request, stepCount)), 0)
 	}
 }
 

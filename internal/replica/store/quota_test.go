@@ -69,6 +69,36 @@ func TestWriteQuotaCountsTheKeysOfDeletes(t *testing.T) {
 	require.Equal(t, wire.Code_CODE_OVERLOADED, limiter.takeToken(deletion, 0).GetCode())
 }
 
+func TestPutsOfAFullTenantLeaveTheWriteQuotaToItsDeletes(t *testing.T) {
+	s, put := &Store{}, newQuotaPut(100*quotaRate)
+	s.SetTenantQuotas(map[keyspace.TenantID]Quota{quotaTenant: {WriteRate: quotaRate, IsFull: true}})
+	limiter := &s.rateLimiter
+	deletion := &wire.Request{Operation: wire.Operation_OPERATION_DELETE, TenantId: quotaTenant, Key: make([]byte, quotaRate)}
+	require.Nil(t, limiter.takeToken(put, 0))
+	require.Nil(t, limiter.takeToken(deletion, 0))
+	limiter.refundBatch(put)
+	require.NotNil(t, limiter.takeToken(deletion, 0), "a put without a charge was refunded")
+}
+
+func TestWriteQuotaCountsTheKeysOfRetryRecords(t *testing.T) {
+	check := &wire.TransactionStep{Operation: wire.Operation_OPERATION_GET}
+	deletion := &wire.TransactionStep{Operation: wire.Operation_OPERATION_DELETE, Key: []byte("k")}
+	for _, test := range []struct {
+		operation wire.Operation
+		step      *wire.TransactionStep
+		isCharged bool
+	}{
+		{wire.Operation_OPERATION_ATOMIC_BATCH, check, true},
+		{wire.Operation_OPERATION_TRANSACT, deletion, true},
+		{wire.Operation_OPERATION_TRANSACT, check, false},
+	} {
+		limiter := &newQuotaStore().rateLimiter
+		request := &wire.Request{Operation: test.operation, TenantId: quotaTenant, Key: make([]byte, quotaRate), Steps: []*wire.TransactionStep{test.step}}
+		require.Nil(t, limiter.takeToken(request, 0))
+		require.Equal(t, test.isCharged, limiter.takeToken(request, 0) != nil, test)
+	}
+}
+
 func TestBulkWriteTakesOneSecondOfBytes(t *testing.T) {
 	step := &wire.TransactionStep{Operation: wire.Operation_OPERATION_PUT, Value: make([]byte, quotaRate/4)}
 	request := &wire.Request{Operation: wire.Operation_OPERATION_BULK_WRITE, TenantId: quotaTenant, Steps: slices.Repeat([]*wire.TransactionStep{step}, 100)}

@@ -35,7 +35,7 @@ func (s *Store) Submit(requests []*wire.Request, respond func(*wire.Response)) {
 		call := &calls[index]
 		*call = shard.Call{Request: request, Deadline: now + cmp.Or(request.GetTimeout(), wire.DefaultTimeout), Respond: finish, MaxStepCount: s.rateLimiter.limitSteps(request)}
 		quota := s.rateLimiter.findQuota(request)
-		call.IsOverQuota, call.RefusesAbsentKeys = quota.IsFull, quota.IsOverfull
+		call.IsOverQuota, call.IsOverfull = quota.IsFull, quota.IsOverfull
 		if isStarted, refusal := s.admitCall(call, reading, respond); isStarted {
 			started = append(started, call)
 		} else if refusal != nil {

@@ -167,6 +167,39 @@ func TestDeletesOfAbsentKeysEndAtTwiceTheStoredQuota(t *testing.T) {
 	})
 }
 
+func TestWritesThatOnlyStoreARetryRecordEndAtTwiceTheStoredQuota(t *testing.T) {
+	runScenario(t, Config{}, func(c *Cluster) {
+		client := c.NewClient()
+		tenant := client.OpenTenant(groupedNamePrefix)
+		client.MustSplit(tenant.ID, "m/")
+		matching := Write{Condition: wire.Condition_CONDITION_MATCH, Expected: client.Write(tenant, "a/1", Write{PaddingBytes: 20 * quotaValueBytes}).Timestamp}
+		client.MustPut(tenant, "a/2")
+		client.MustPut(tenant, "z/1")
+		setQuota(client, tenant, kvclient.LimitChange{StoredBytes: new(uint64(5 * quotaValueBytes))})
+		c.Sleep(15 * time.Second)
+
+		deletion := Write{IsDelete: true, Condition: matching.Condition, Expected: matching.Expected}
+		require.Equal(c, wire.Code_CODE_CONDITION_FAILED, client.Write(tenant, "a/absent", deletion).Code, "a first attempt stores no record")
+		deletion.IdempotencyID = c.NewIdempotencyID()
+		for _, key := range []string{"a/absent", "a/2"} {
+			require.Equal(c, wire.Code_CODE_LIMIT_EXCEEDED, client.Write(tenant, key, deletion).Code, key)
+			require.Equal(c, wire.Code_CODE_LIMIT_EXCEEDED, client.WriteAtomic(tenant, c.NewIdempotencyID(), AtomicItem{Key: key, Write: matching, IsCheck: true}).Code, key)
+		}
+		require.Equal(c, wire.Code_CODE_LIMIT_EXCEEDED, client.WriteAtomic(tenant, 0, AtomicItem{Key: "a/1", Write: matching, IsCheck: true}).Code)
+		for _, key := range []string{"a/2", "z/1"} {
+			items := makePuts("a/1", key)
+			for index := range items {
+				items[index].Value, items[index].IsDelete, items[index].IfMatch = nil, true, kvclient.Explicit(matching.Expected)
+			}
+			require.Equal(c, wire.Code_CODE_LIMIT_EXCEEDED, client.Transact(tenant, kvclient.Transaction{Items: items}, c.NewIdempotencyID()).Code, key)
+		}
+		for range 2 {
+			require.Equal(c, wire.Code_CODE_OK, client.Write(tenant, "a/1", deletion).Code)
+		}
+		setQuota(client, tenant, kvclient.LimitChange{StoredBytes: new(uint64(0))})
+	})
+}
+
 func TestStoredQuotaCountsTransactionsAcrossShardsInTime(t *testing.T) {
 	runScenario(t, Config{}, func(c *Cluster) {
 		client, tenant, _ := createQuotaTenant(c)
