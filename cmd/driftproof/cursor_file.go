@@ -44,6 +44,18 @@ func openCursorFile(path string) (*cursorFile, error) {
 	return file, nil
 }
 
+// removeNextCursorFile keeps a failed run from leaving the cursor of an earlier one, whose reader may have failed. nextPath may be empty, or equal path.
+func removeNextCursorFile(path, nextPath string) error {
+	next, err := os.Stat(nextPath)
+	if err != nil || !next.Mode().IsRegular() { // openCursorFile reports an unusable path.
+		return nil
+	}
+	if current, err := os.Stat(path); err == nil && os.SameFile(current, next) {
+		return nil
+	}
+	return os.Remove(nextPath)
+}
+
 func (f *cursorFile) createReplacement() (*os.File, error) {
 	return os.CreateTemp(filepath.Dir(f.path), filepath.Base(f.path)+".*.partial")
 }

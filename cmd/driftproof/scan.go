@@ -108,6 +108,9 @@ func (f *pageFlags) printScan(command *cobra.Command, format itemFormat, query c
 
 // printChanges saves the next cursor at nextPath, or at path if that is empty, only after it has printed all pages.
 func (f *pageFlags) printChanges(command *cobra.Command, format itemFormat, query client.ScanQuery, path, nextPath string) error {
+	if err := removeNextCursorFile(path, nextPath); err != nil {
+		return err
+	}
 	file, err := openCursorFile(path)
 	if err != nil {
 		return err

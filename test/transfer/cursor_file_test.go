@@ -52,6 +52,19 @@ func TestCursorFileDoesNotPassTheReaderOfAPipe(t *testing.T) {
 	require.Contains(t, f.printToFile(watch...), "later")
 }
 
+func TestFailedScanLeavesNoNextCursorFile(t *testing.T) {
+	t.Parallel()
+	f, path := startFixture(t, localcluster.Config{NodeCount: 1}), filepath.Join(t.TempDir(), "cursor")
+	f.createTenant("acme")
+	f.requireSuccess("", "scan", "-t", "acme", "--cursor-file", path, "--next-cursor-file", path)
+	f.requireSuccess("", "scan", "-t", "acme", "--cursor-file", path, "--next-cursor-file", path+".next")
+	for _, nextPath := range []string{path + ".next", path} {
+		f.requireFailure("", "scan", "-t", "absent", "--cursor-file", path, "--next-cursor-file", nextPath)
+	}
+	require.NoFileExists(t, path+".next")
+	require.FileExists(t, path)
+}
+
 func TestMissingPartitionIsRefused(t *testing.T) {
 	t.Parallel()
 	f, path := startFixture(t, localcluster.Config{NodeCount: 1}), filepath.Join(t.TempDir(), "cursor")
