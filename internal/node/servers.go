@@ -65,7 +65,7 @@ func (p *process) createServers() servers {
 	api := server.Config{
 		GetDB:        func() (*kvclient.DB, error) { return db, p.node.CheckJoined() },
 		CheckReady:   p.node.CheckUsable,
-		CheckUsable:  p.node.CheckUsable,
+		CheckUsable:  p.node.CheckInMajority,
 		GetNodeID:    p.node.GetNodeID,
 		Closing:      p.shutdown.closing,
 		Account:      p.account,

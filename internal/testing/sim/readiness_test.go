@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -48,5 +49,29 @@ func TestOutageOfSomeShardsLeavesTheOtherNodesReady(t *testing.T) {
 				c.HealNetwork()
 			}
 		}
+	})
+}
+
+// A node that fails the check ends the watches whose polls fail. Some pair has the majority of a shard, and so stays ready.
+func TestOnlyTheNodesOfAMinorityPartitionEndTheirWatches(t *testing.T) {
+	runScenario(t, Config{NodeCount: 5, ShardCount: 10}, func(c *Cluster) {
+		readyCount := 0
+		for index, first := range c.Nodes {
+			for _, second := range c.Nodes[:index] {
+				waitUntilAllAreUsable(c)
+				c.Partition(first, second)
+				c.Sleep(6 * time.Second)
+				for _, other := range listOthers(c, first) {
+					require.True(c, other == second || other.instance.core.CheckInMajority() == nil)
+				}
+				// If the pair has the catalog, one of them still reaches the controller.
+				require.Error(c, errors.Join(first.instance.core.CheckInMajority(), second.instance.core.CheckInMajority()))
+				if first.isUsable() && second.isUsable() {
+					readyCount++
+				}
+				c.HealNetwork()
+			}
+		}
+		require.Positive(c, readyCount)
 	})
 }
