@@ -24,6 +24,8 @@ type Snapshot struct {
 	IsExact bool
 }
 
+type snapshotOptions struct{ isExact, isWatchHold bool }
+
 func decodeSnapshot(snapshot *wire.Snapshot) Snapshot {
 	return Snapshot{
 		ID:        snapshot.GetId(),
@@ -36,7 +38,7 @@ func decodeSnapshot(snapshot *wire.Snapshot) Snapshot {
 
 // CreateSnapshot holds all tenants at timestamp at, or at a fresh one (T9), for ttl.
 func (s *Session) CreateSnapshot(ctx context.Context, ttl time.Duration, at OptionalTimestamp, isExact bool) (Snapshot, error) {
-	return s.createSnapshot(ctx, allTenants, ttl, at, isExact)
+	return s.createSnapshot(ctx, allTenants, ttl, at, snapshotOptions{isExact: isExact})
 }
 
 // DeleteSnapshot releases a snapshot of the whole cluster or of any tenant, a deleted one too.
@@ -63,7 +65,7 @@ func (t *Tenant) CreateSnapshot(ctx context.Context, ttl time.Duration, at Optio
 	if err != nil {
 		return Snapshot{}, at.CorrectError(err)
 	}
-	return t.session.createSnapshot(ctx, tenant.ID, ttl, at, isExact)
+	return t.session.createSnapshot(ctx, tenant.ID, ttl, at, snapshotOptions{isExact: isExact})
 }
 
 // DeleteSnapshot releases one of the tenant's snapshots.
@@ -93,13 +95,15 @@ func (t *Tenant) resolveSnapshotOwner(ctx context.Context) (keyspace.TenantID, e
 	return id, err
 }
 
-func (s *Session) createSnapshot(ctx context.Context, tenant keyspace.TenantID, ttl time.Duration, at OptionalTimestamp, isExact bool) (Snapshot, error) {
+func (s *Session) createSnapshot(ctx context.Context, tenant keyspace.TenantID, ttl time.Duration, at OptionalTimestamp, options snapshotOptions) (Snapshot, error) {
 	if ttl <= 0 {
 		return Snapshot{}, wire.InvalidArgumentf("ttl is %v, expected a positive duration", ttl)
 	}
 	ctx, cancel := s.db.router.WithDefaultTimeout(ctx)
 	defer cancel()
-	creation := &wire.CreateSnapshotRequest{TenantId: uint64(tenant), TtlMs: (ttl - 1).Milliseconds() + 1, At: uint64(at.Encode()), Exact: isExact}
+	creation := &wire.CreateSnapshotRequest{
+		TenantId: uint64(tenant), TtlMs: (ttl - 1).Milliseconds() + 1, At: uint64(at.Encode()), Exact: options.isExact, IsWatchHold: options.isWatchHold,
+	}
 	// A request to every shard is too large a burst for the catalog's leader.
 	if tenant == allTenants && !at.IsSet {
 		fresh, err := s.db.router.ReadFreshTimestamp(ctx, keyspace.FullSpan(), s.Timestamp())
@@ -140,14 +144,19 @@ func (s *Session) deleteSnapshot(ctx context.Context, tenant keyspace.TenantID, 
 }
 
 func (s *Session) listSnapshots(ctx context.Context, tenant keyspace.TenantID) (snapshots []Snapshot, err error) {
+	encoded, err := s.fetchSnapshots(ctx, tenant)
+	for _, snapshot := range encoded {
+		snapshots = append(snapshots, decodeSnapshot(snapshot))
+	}
+	return snapshots, err
+}
+
+func (s *Session) fetchSnapshots(ctx context.Context, tenant keyspace.TenantID) ([]*wire.Snapshot, error) {
 	response, err := s.callController(ctx, &wire.ControlRequest{Operation: &wire.ControlRequest_ListSnapshots{
 		ListSnapshots: &wire.ListSnapshotsRequest{TenantId: uint64(tenant)},
 	}})
 	if err := reserveBytes(ctx, len(response.GetSnapshots())*listEntryBytes); err != nil {
 		return nil, err
 	}
-	for _, snapshot := range response.GetSnapshots() {
-		snapshots = append(snapshots, decodeSnapshot(snapshot))
-	}
-	return snapshots, err
+	return response.GetSnapshots(), err
 }

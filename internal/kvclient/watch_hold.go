@@ -2,7 +2,6 @@ package kvclient
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
@@ -40,10 +39,11 @@ type watchHold struct {
 
 // start holds timestamp, and continues the snapshot that the cursor names. A stream may have been reopened from a later cursor than its consumer has saved.
 func (h *watchHold) start(ctx context.Context, timestamp hlc.Timestamp) error {
-	previous, err := h.findSnapshot(ctx)
+	snapshots, err := h.session.fetchSnapshots(ctx, h.tenant) // It also raises the session's timestamp to the present.
 	if err != nil {
 		return err
 	}
+	previous := h.findSnapshot(snapshots, func(s Snapshot, _ bool) bool { return s.ID == h.snapshotID })
 	interval, now := h.duration/renewalsPerHold, h.session.Timestamp()
 	lowest, firstInterval := timestamp, interval
 	if previous.ID != 0 {
@@ -53,16 +53,23 @@ func (h *watchHold) start(ctx context.Context, timestamp hlc.Timestamp) error {
 	computeHeld := func(delay time.Duration) hlc.Timestamp { return min(max(lowest, now.Add(delay-h.duration)), timestamp) }
 	// One that lags may need the previous snapshot until it expires. Before its renewal is due, an equal one replaces it, so that few are left.
 	// A snapshot that lasts much longer is that of a longer hold.
-	held, replacedID := computeHeld(0), uint64(0)
-	if untilRenewal := previous.ExpiresAt.Sub(now) - h.duration; untilRenewal > 0 && untilRenewal < 2*interval {
-		held, replacedID, firstInterval = lowest, previous.ID, untilRenewal
+	computeUntilRenewal := func(s Snapshot) time.Duration { return s.ExpiresAt.Sub(now) - h.duration }
+	isReplaceable := func(s Snapshot) bool { return computeUntilRenewal(s) > 0 && computeUntilRenewal(s) < 2*interval }
+	held, replaced := computeHeld(0), previous
+	if !isReplaceable(previous) { // An earlier start from the same cursor may have left a snapshot.
+		replaced = h.findSnapshot(snapshots, func(s Snapshot, isWatchHold bool) bool {
+			return isWatchHold && lowest <= s.Timestamp && s.Timestamp <= held && isReplaceable(s)
+		})
+	}
+	if replaced.ID != 0 {
+		held, firstInterval = min(replaced.Timestamp, timestamp), computeUntilRenewal(replaced)
 	}
 	h.renewAt = h.session.db.runtime.Now().Add(firstInterval)
 	for index := range renewalsPerHold {
 		h.pending = append(h.pending, computeHeld(firstInterval+time.Duration(index)*interval))
 	}
 	h.keepsFirst = held < timestamp
-	h.snapshotID, err = h.replaceSnapshot(ctx, replacedID, held, h.duration+firstInterval)
+	h.snapshotID, err = h.replaceSnapshot(ctx, replaced.ID, held, h.duration+firstInterval)
 	if wire.CodeOf(err) == wire.Code_CODE_BELOW_WATERMARK && held < timestamp { // The previous snapshot has just ended.
 		h.snapshotID, err = h.replaceSnapshot(ctx, 0, timestamp, h.duration+firstInterval)
 	}
@@ -72,20 +79,18 @@ func (h *watchHold) start(ctx context.Context, timestamp hlc.Timestamp) error {
 	return err
 }
 
-// findSnapshot returns the zero value unless the snapshot with snapshotID exists. It raises the session's timestamp to the present.
-func (h *watchHold) findSnapshot(ctx context.Context) (Snapshot, error) {
-	if h.snapshotID == 0 {
-		return Snapshot{}, nil
+// findSnapshot returns the zero value if none of the tenant's snapshots matches.
+func (h *watchHold) findSnapshot(snapshots []*wire.Snapshot, matches func(snapshot Snapshot, isWatchHold bool) bool) Snapshot {
+	for _, encoded := range snapshots {
+		if snapshot := decodeSnapshot(encoded); snapshot.TenantID == h.tenant && matches(snapshot, encoded.IsWatchHold) {
+			return snapshot
+		}
 	}
-	snapshots, err := h.session.listSnapshots(ctx, h.tenant)
-	if index := slices.IndexFunc(snapshots, func(s Snapshot) bool { return s.ID == h.snapshotID && s.TenantID == h.tenant }); index >= 0 {
-		return snapshots[index], nil
-	}
-	return Snapshot{}, err
+	return Snapshot{}
 }
 
 func (h *watchHold) replaceSnapshot(ctx context.Context, previousID uint64, timestamp hlc.Timestamp, ttl time.Duration) (id uint64, err error) {
-	snapshot, err := h.session.createSnapshot(ctx, h.tenant, ttl, Explicit(timestamp), false)
+	snapshot, err := h.session.createSnapshot(ctx, h.tenant, ttl, Explicit(timestamp), snapshotOptions{isWatchHold: true})
 	if err != nil {
 		return previousID, err
 	}

@@ -1242,7 +1242,9 @@ type Snapshot struct {
 	// An hlc.Timestamp. The snapshot expires no earlier.
 	ExpiresAt uint64 `protobuf:"fixed64,4,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
 	// It permits reads at timestamp alone, and no later one.
-	Exact         bool `protobuf:"varint,5,opt,name=exact,proto3" json:"exact,omitempty"`
+	Exact bool `protobuf:"varint,5,opt,name=exact,proto3" json:"exact,omitempty"`
+	// It is the hold of a watch, so another watch may replace it by an equal one. It needs cluster version 5.
+	IsWatchHold   bool `protobuf:"varint,6,opt,name=is_watch_hold,json=isWatchHold,proto3" json:"is_watch_hold,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1312,6 +1314,13 @@ func (x *Snapshot) GetExact() bool {
 	return false
 }
 
+func (x *Snapshot) GetIsWatchHold() bool {
+	if x != nil {
+		return x.IsWatchHold
+	}
+	return false
+}
+
 type CreateSnapshotRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 for the whole cluster.
@@ -1320,8 +1329,10 @@ type CreateSnapshotRequest struct {
 	// 0 for a fresh timestamp.
 	At uint64 `protobuf:"fixed64,3,opt,name=at,proto3" json:"at,omitempty"`
 	// ControlRequest.after is a fresh timestamp of the whole cluster (T9), so the controller calls no shard.
-	AfterIsFresh  bool `protobuf:"varint,4,opt,name=after_is_fresh,json=afterIsFresh,proto3" json:"after_is_fresh,omitempty"`
-	Exact         bool `protobuf:"varint,5,opt,name=exact,proto3" json:"exact,omitempty"`
+	AfterIsFresh bool `protobuf:"varint,4,opt,name=after_is_fresh,json=afterIsFresh,proto3" json:"after_is_fresh,omitempty"`
+	Exact        bool `protobuf:"varint,5,opt,name=exact,proto3" json:"exact,omitempty"`
+	// Ignored below cluster version 5.
+	IsWatchHold   bool `protobuf:"varint,6,opt,name=is_watch_hold,json=isWatchHold,proto3" json:"is_watch_hold,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1387,6 +1398,13 @@ func (x *CreateSnapshotRequest) GetAfterIsFresh() bool {
 func (x *CreateSnapshotRequest) GetExact() bool {
 	if x != nil {
 		return x.Exact
+	}
+	return false
+}
+
+func (x *CreateSnapshotRequest) GetIsWatchHold() bool {
+	if x != nil {
+		return x.IsWatchHold
 	}
 	return false
 }
@@ -4141,20 +4159,22 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\x12ListTenantsRequest\x12\x1d\n" +
 	"\n" +
 	"start_name\x18\x01 \x01(\tR\tstartName\x12\x0e\n" +
-	"\x02at\x18\x02 \x01(\x06R\x02at\"\x8a\x01\n" +
+	"\x02at\x18\x02 \x01(\x06R\x02at\"\xae\x01\n" +
 	"\bSnapshot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1b\n" +
 	"\ttenant_id\x18\x02 \x01(\x04R\btenantId\x12\x1c\n" +
 	"\ttimestamp\x18\x03 \x01(\x06R\ttimestamp\x12\x1d\n" +
 	"\n" +
 	"expires_at\x18\x04 \x01(\x06R\texpiresAt\x12\x14\n" +
-	"\x05exact\x18\x05 \x01(\bR\x05exact\"\x97\x01\n" +
+	"\x05exact\x18\x05 \x01(\bR\x05exact\x12\"\n" +
+	"\ris_watch_hold\x18\x06 \x01(\bR\visWatchHold\"\xbb\x01\n" +
 	"\x15CreateSnapshotRequest\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x15\n" +
 	"\x06ttl_ms\x18\x02 \x01(\x03R\x05ttlMs\x12\x0e\n" +
 	"\x02at\x18\x03 \x01(\x06R\x02at\x12$\n" +
 	"\x0eafter_is_fresh\x18\x04 \x01(\bR\fafterIsFresh\x12\x14\n" +
-	"\x05exact\x18\x05 \x01(\bR\x05exact\"D\n" +
+	"\x05exact\x18\x05 \x01(\bR\x05exact\x12\"\n" +
+	"\ris_watch_hold\x18\x06 \x01(\bR\visWatchHold\"D\n" +
 	"\x15DeleteSnapshotRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1b\n" +
 	"\ttenant_id\x18\x02 \x01(\x04R\btenantId\"3\n" +

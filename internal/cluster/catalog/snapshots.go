@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/admission"
+	"github.com/driftproof/driftproof/internal/base/clusterversion"
 	"github.com/driftproof/driftproof/internal/base/hlc"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -37,6 +38,7 @@ func (c *Catalog) CreateSnapshot(ctx context.Context, origin Origin, request *wi
 		stored := &wire.SnapshotRecord{
 			Snapshot: &wire.Snapshot{
 				Id: max(t.root.LastSnapshotId+1, t.root.IdFloor), TenantId: request.TenantId, Exact: request.Exact,
+				IsWatchHold: request.IsWatchHold && t.root.ClusterVersion.GetState().Active >= clusterversion.Guarded,
 				// readAt is above lowerBound and above the safe point, however long the preparation took.
 				Timestamp: cmp.Or(request.At, uint64(t.readAt)),
 				// A majority has accepted readAt, whereas this node's clock may be far ahead (T6).

@@ -34,7 +34,7 @@ var unrestrictedFields = map[protoreflect.Name]string{
 	"CheckedKey":            "key since",
 	"ControlRequest":        "after request_id first_attempt",
 	"ResolveTenantRequest":  "name at",
-	"CreateSnapshotRequest": "tenant_id ttl_ms at after_is_fresh exact",
+	"CreateSnapshotRequest": "tenant_id ttl_ms at after_is_fresh exact is_watch_hold",
 	"DeleteSnapshotRequest": "id tenant_id",
 	"ListSnapshotsRequest":  "tenant_id",
 	"GetSafePointRequest":   "tenant_id",

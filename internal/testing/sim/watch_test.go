@@ -348,6 +348,31 @@ func TestHoldFollowsAWatchThatKeepsReconnecting(t *testing.T) {
 	})
 }
 
+func TestRestartsFromOneCursorLeaveFewSnapshots(t *testing.T) {
+	const hold = 80 * time.Second
+	for name, downtime := range map[string]time.Duration{"at once": 0, "after the renewal was due": hold / 2} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, Config{}, func(c *Cluster) {
+				client, tenant, _ := createTenantWithKey(c)
+				first := c.NewClient().NewWatch(tenant, kvclient.WatchQuery{Hold: hold})
+				first.catchUp(1)
+				saved := first.Events[0]
+				unrelated := client.CreateSnapshot(tenant, hold*5/4+downtime, saved.Timestamp)
+				c.Sleep(downtime)
+				for range 40 {
+					restarted := c.NewClient().NewWatch(tenant, kvclient.WatchQuery{Cursor: saved.Cursor, Hold: hold})
+					restarted.recorder.Resolved = saved.Timestamp
+					restarted.catchUp(saved.Timestamp + 1)
+					require.LessOrEqual(c, len(listSnapshots(client)), 11)
+				}
+				require.True(c, slices.ContainsFunc(listSnapshots(client), func(s kvclient.Snapshot) bool { return s.ID == unrelated.SnapshotID }),
+					"a watch has replaced a snapshot that belongs to no hold")
+				c.Sleep(2 * hold) // The final check of the cleanup needs the snapshots to expire.
+			})
+		})
+	}
+}
+
 func TestWatchWithAHoldResumesBeforeTheDeletionOfItsTenant(t *testing.T) {
 	runScenario(t, Config{Retention: time.Minute}, func(c *Cluster) {
 		client, tenant, _ := createTenantWithKey(c)
