@@ -37,7 +37,8 @@ None was built, so none has numbers.
 
 ## What remains
 
-- A plain HTTP or gRPC request that destroys nothing, such as a new limit, works without the header as before, and can then apply late.
+- A plain HTTP or gRPC request that destroys nothing, such as a new limit, works without the header as before, and can then apply late
+  (`TestLateChangeWithoutAFirstAttemptUndoesNoLaterOne`). Only requiring the header would stop that, which breaks every released program that sets a limit.
 - A write with an idempotency key and no first attempt applies again once the retention has passed (`TestRepeatWithoutAFirstAttemptIsNotAppliedAfterTheRetention`).
   A node cannot tell it from a new write. A fix must keep every key forever, or refuse all such writes, which breaks every released HTTP and gRPC program that uses a key.
 - A request whose outcome is unknown can still apply within 10 minutes, if no other request for its subject follows.

@@ -120,3 +120,32 @@ func TestRepeatWithoutAFirstAttemptIsNotAppliedAfterTheRetention(t *testing.T) {
 	put.SendWithRetry(t.Context(), f.Nodes[0])
 	require.Equal(knownissue.ExpectFailure(t), "delivered", f.readTenant(tenant)["key"])
 }
+
+func TestChangeReturnsAFirstAttemptForTheNextChange(t *testing.T) {
+	t.Parallel()
+	f, url, _ := startBackedUpFixture(t)
+	timestamp := f.put(f.createTenant("acme"), "key", "1")
+	for _, request := range []harness.Request{
+		{Method: http.MethodPatch, Path: "/v1/tenants/acme/limits", Body: `{"operations_per_second": 50}`},
+		{Method: http.MethodPut, Path: "/v1/tenants/acme/retention", Body: `{"retention": "48h"}`},
+		{Method: http.MethodPut, Path: "/v1/backup", Body: fmt.Sprintf(`{"url": %q}`, url)},
+	} {
+		for index := range 3 {
+			request.FirstAttempt, request.IdempotencyKey = timestamp, fmt.Sprint(index)
+			timestamp = request.RequireSuccess(t, f.Nodes[0]).Timestamp
+			require.Greater(t, timestamp, request.FirstAttempt, request.Path)
+		}
+	}
+}
+
+func TestLateChangeWithoutAFirstAttemptUndoesNoLaterOne(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Config{NodeCount: 1})
+	id := f.createTenant("acme").Info().ID
+	late := harness.Request{Method: http.MethodPatch, Path: "/v1/tenants/acme/limits", Body: `{"operations_per_second": 50}`}
+	require.NoError(t, f.store.SetTenantLimit(t.Context(), id, 7000))
+	late.SendWithRetry(t.Context(), f.Nodes[0])
+	settings, err := f.store.GetSettings(t.Context())
+	require.NoError(t, err)
+	require.EqualValues(knownissue.ExpectFailure(t), 7000, settings.TenantLimits[id])
+}

@@ -133,6 +133,9 @@ func (c *Catalog) raiseHighWater(ctx context.Context, after hlc.Timestamp) error
 	return err
 }
 
+// GetHighWater returns a timestamp that the catalog's shard has reached, at or above every commit that has returned.
+func (c *Catalog) GetHighWater() hlc.Timestamp { return hlc.Timestamp(c.highWater.Load()) }
+
 func (c *Catalog) observeTimestamp(reached hlc.Timestamp) {
 	for known := c.highWater.Load(); known < uint64(reached); known = c.highWater.Load() {
 		c.highWater.CompareAndSwap(known, uint64(reached))

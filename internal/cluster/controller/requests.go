@@ -80,7 +80,12 @@ func (s *termState) handleRequest(ctx context.Context, request *wire.ControlRequ
 	case nil:
 		return nil, wire.InvalidArgumentf("the control request has no operation that this node knows")
 	default:
-		return s.handleChange(ctx, request)
+		response, err := s.handleChange(ctx, request)
+		// The session's next change of the same subject must not precede this one (N5).
+		if err == nil && request.FirstAttempt != 0 && response.Timestamp == 0 {
+			response.Timestamp = uint64(s.catalog.GetHighWater())
+		}
+		return response, err
 	}
 }
 
