@@ -550,3 +550,44 @@ func TestRebuildEndsACursor(t *testing.T) {
 		require.Equal(c, wire.Code_CODE_BELOW_WATERMARK, wire.CodeOf(watch.Run(time.Minute)))
 	})
 }
+
+// The consumer fails before it saves another cursor. The saved one names a snapshot that a restart replaces, one that is due for renewal, or none.
+func TestRestartsFromAnyCursorLeaveFewSnapshots(t *testing.T) {
+	const hold = 16 * time.Second
+	for name, test := range map[string]struct{ firstHold, runDuration, downtime time.Duration }{
+		"replaced": {firstHold: hold},
+		"due":      {firstHold: hold, runDuration: 2 * hold, downtime: hold / 4},
+		"unnamed":  {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, Config{}, func(c *Cluster) {
+				client, tenant, _ := createTenantWithKey(c)
+				foreign, err := client.openTenant(tenant).CreateSnapshot(t.Context(), hold+hold/4, kvclient.OptionalTimestamp{}, false) // It resembles a hold's.
+				require.NoError(c, err)
+				first := client.NewWatch(tenant, kvclient.WatchQuery{Since: foreign.Timestamp, Hold: test.firstHold})
+				_ = first.Run(test.runDuration + 300*time.Millisecond) // It ends by its duration.
+				saved := first.Events[0]
+				if test.runDuration > 0 {
+					saved = first.Events[len(first.Events)-1]
+				}
+				last := client.MustPut(tenant, "key")
+				c.Sleep(test.downtime)
+				for end := c.now + 2*hold; c.now < end; c.Sleep(200 * time.Millisecond) {
+					err := client.openTenant(tenant).Watch(t.Context(), kvclient.WatchQuery{Cursor: saved.Cursor, Hold: hold},
+						kvclient.Consumer{Deliver: func([]kvclient.Event) error { return errNoResponse }})
+					require.ErrorIs(c, err, errNoResponse)
+					snapshots := listSnapshots(client)
+					require.LessOrEqual(c, len(snapshots), 11, "each restart leaves a snapshot")
+					if c.Now().Timestamp() < foreign.ExpiresAt.Add(-time.Second) {
+						require.Equal(c, foreign.ID, snapshots[0].ID, "a watch has deleted the snapshot that it started from")
+					}
+				}
+				c.Sleep(hold - time.Second)
+				repaired := client.NewWatch(tenant, kvclient.WatchQuery{Cursor: saved.Cursor})
+				repaired.recorder.Resolved = saved.Timestamp
+				repaired.catchUp(last.Timestamp)
+				require.Equal(c, 1, repaired.countChanges())
+			})
+		})
+	}
+}
