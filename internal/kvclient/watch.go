@@ -63,6 +63,9 @@ type Consumer struct {
 	ReserveTasks func(byteCount int64) error
 	// CheckRetry, unless it is nil, precedes the repeat of a failed poll. An error ends the watch.
 	CheckRetry func() error
+	// EndsWhenUnreachable ends the watch once none of its shards serves it, because its consumer may reach them through another node.
+	// While one does, the watch continues: no other side of a partition could serve all of them.
+	EndsWhenUnreachable bool
 	// IsBuffered says that Deliver returns before the events are handled. Resolved events are then also spaced by bytes,
 	// because a buffer fills within one interval, and a slow reader would find no cursor in it.
 	IsBuffered bool

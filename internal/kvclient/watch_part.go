@@ -24,6 +24,8 @@ type watchPart struct {
 	lineageID uint64
 	// needsPage is set while the shard has more versions than a small poll returns.
 	needsPage bool
+	// isUnreachable is set while the last poll has failed for another reason than overload. The router had repeated it until its timeout.
+	isUnreachable bool
 	// refusedBytes is the memory that the next poll needs before it is sent, because the last one has found a large value and no memory.
 	refusedBytes int64
 	// cancelPoll is nil unless a poll is in progress.

@@ -205,8 +205,12 @@ func (w *watcher) startReadyPolls(ctx context.Context) error {
 // receiveResults waits for results until waiting is done. It repeats a poll after a transient failure unless retrying is done.
 func (w *watcher) receiveResults(waiting, retrying context.Context) (err error) {
 	w.batch = w.results.take(waiting, w.session.db.runtime, w.batch)
+	var failure error
 	for _, result := range w.batch {
 		part, response := result.part, result.response
+		if part.isUnreachable = isTransient(response.Code) && response.Code != wire.Code_CODE_OVERLOADED; part.isUnreachable {
+			failure = response.Err()
+		}
 		part.cancelPoll()
 		part.cancelPoll, part.refusedBytes, w.hasResults = nil, result.refusedBytes, true
 		if w.pollCount--; result.plan.isPage {
@@ -236,7 +240,20 @@ func (w *watcher) receiveResults(waiting, retrying context.Context) (err error) 
 			part.backoff.Double()
 		}
 	}
+	if failure != nil && w.consumer.EndsWhenUnreachable && !w.reachesAnyShard() {
+		return wire.Errorf(wire.Code_CODE_UNAVAILABLE, "no shard of the watch serves this node; continue from the last cursor on another node: %v", failure)
+	}
 	return nil
+}
+
+// reachesAnyShard ignores the parts that need no more polls.
+func (w *watcher) reachesAnyShard() bool {
+	for part := w.first; part != nil; part = part.next {
+		if !part.isUnreachable && !part.isFenced() {
+			return true
+		}
+	}
+	return false
 }
 
 // resolveByBytes follows the events of items.

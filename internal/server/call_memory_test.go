@@ -45,14 +45,16 @@ func (largeValueCaller) Call(_ context.Context, _ string, request *wire.Request)
 
 func newLargeValueConfig() Config { return newCallerConfig(largeValueCaller{}) }
 
-func newCallerConfig(caller router.Caller) Config {
+func newCallerConfig(caller router.Caller, splitKeys ...keyspace.Key) Config {
+	directory, startKey := &wire.Directory{Nodes: []*wire.Node{{Id: 1, Address: "node"}}}, keyspace.FullSpan().Start
+	for index, endKey := range append(splitKeys, nil) {
+		directory.Routes = append(directory.Routes, &wire.Route{LeaderNodeId: 1, Shard: &wire.Descriptor{
+			ShardId: uint64(index + 1), StartKey: startKey, EndKey: endKey, Replicas: []*wire.Replica{{NodeId: 1}},
+		}})
+		startKey = endKey
+	}
 	shardRouter := router.New(router.Config{Caller: caller, Runtime: task.System{}})
-	shardRouter.Learn(&wire.Directory{
-		Nodes: []*wire.Node{{Id: 1, Address: "node"}},
-		Routes: []*wire.Route{{LeaderNodeId: 1, Shard: &wire.Descriptor{
-			ShardId: 1, StartKey: keyspace.FullSpan().Start, Replicas: []*wire.Replica{{NodeId: 1}},
-		}}},
-	})
+	shardRouter.Learn(directory)
 	db, config := kvclient.New(shardRouter, task.System{}), newUninitializedConfig()
 	config.GetDB = func() (*kvclient.DB, error) { return db, nil }
 	return config

@@ -89,7 +89,8 @@ func serveWatch(ctx context.Context, config *Config, memory *callMemory, request
 	}
 	memory.releaseExcess(0) // A watch never ends, so it keeps none of the memory for requests.
 	memory.connection.LimitUnsentBytes(watchChunkBytes)
-	consumer := kvclient.Consumer{Reserve: polls.reserve, ReserveTasks: reserveTasks, CheckRetry: config.CheckUsable, IsBuffered: true, Deliver: func(events []kvclient.Event) error {
+	consumer := kvclient.Consumer{Reserve: polls.reserve, ReserveTasks: reserveTasks, CheckRetry: config.CheckUsable, EndsWhenUnreachable: true, IsBuffered: true}
+	consumer.Deliver = func(events []kvclient.Event) error {
 		isSending.Store(true)
 		defer isSending.Store(false)
 		defer admission.WatchTransfer(stream.getSentBytes, polls.isNeeded, stream.abort)()
@@ -98,7 +99,7 @@ func serveWatch(ctx context.Context, config *Config, memory *callMemory, request
 		}
 		metrics.RecordDelivery(summarizeEvents(events))
 		return nil
-	}}
+	}
 	ctx = kvclient.WithReservation(ctx, nil) // The call would keep each result until its end.
 	if session := auth.GetPrincipal(ctx).NewSession(db, request.after); request.tenant == "" {
 		err = session.Watch(ctx, request.query, consumer)

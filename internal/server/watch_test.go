@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -18,6 +17,7 @@ import (
 	pb "github.com/driftproof/driftproof/api/driftproof/v1"
 	"github.com/driftproof/driftproof/internal/admission"
 	"github.com/driftproof/driftproof/internal/admission/admissiontest"
+	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/base/task"
 	"github.com/driftproof/driftproof/internal/diagnosis"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -111,36 +111,70 @@ func TestStalledHTTP2WatchEndsNoOtherCallOfItsConnection(t *testing.T) {
 	}
 }
 
-// isolatedCaller is backlogCaller until isIsolated is set, and then reaches no node.
-type isolatedCaller struct{ isIsolated atomic.Bool }
+// outageCaller is backlogCaller, except that a shard's requests get the code that getCode returns.
+type outageCaller struct {
+	getCode func(shardID uint64) wire.Code
+}
 
-func (c *isolatedCaller) Call(ctx context.Context, address string, request *wire.Request) (*wire.Response, error) {
-	if c.isIsolated.Load() {
-		return &wire.Response{Code: wire.Code_CODE_UNAVAILABLE}, nil
+func (c outageCaller) Call(ctx context.Context, address string, request *wire.Request) (*wire.Response, error) {
+	if code := c.getCode(request.ShardId); code != wire.Code_CODE_OK {
+		return &wire.Response{Code: code}, nil
 	}
 	return backlogCaller{}.Call(ctx, address, request)
 }
 
-func TestWatchEndsOnANodeThatIsCutOff(t *testing.T) {
+// watchDuringOutage watches two shards, of which the second is unavailable after a second. The stream must last for a minute, and then end.
+// The other shard and the node get the states of getState, whose argument is set after that minute. It returns the response's body.
+func watchDuringOutage(t *testing.T, getState func(isLate bool) (shardCode wire.Code, nodeErr error)) (body string) {
 	synctest.Test(t, func(t *testing.T) {
 		const outageDuration = time.Minute
-		caller, startedAt := &isolatedCaller{}, time.Now()
-		config := newCallerConfig(caller)
-		config.Watches, config.CheckUsable = &diagnosis.WatchMetrics{}, func() error {
-			if time.Since(startedAt) < outageDuration { // Until then only the shard is unavailable.
-				return nil
+		startedAt := time.Now()
+		config := newCallerConfig(outageCaller{func(shardID uint64) wire.Code {
+			switch {
+			case time.Since(startedAt) < time.Second:
+				return wire.Code_CODE_OK
+			case shardID == 2:
+				return wire.Code_CODE_UNAVAILABLE
 			}
-			return wire.Errorf(wire.Code_CODE_UNAVAILABLE, "the node is cut off")
+			code, _ := getState(time.Since(startedAt) >= outageDuration)
+			return code
+		}}, keyspace.UserSpan(1, []byte("middle"), nil).Start)
+		config.Watches, config.CheckUsable = &diagnosis.WatchMetrics{}, func() error {
+			_, err := getState(time.Since(startedAt) >= outageDuration)
+			return err
 		}
-		time.AfterFunc(time.Second, func() { caller.isIsolated.Store(true) })
-		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		ctx, cancel := context.WithTimeout(t.Context(), 5*outageDuration)
 		defer cancel()
 		recorder := httptest.NewRecorder()
 		NewHTTPHandler(config).ServeHTTP(recorder, httptest.NewRequestWithContext(ctx, "POST", "/v1/tenants/t/watch", strings.NewReader(`{"since": "1"}`)))
 		require.WithinRange(t, time.Now(), startedAt.Add(outageDuration), startedAt.Add(outageDuration+10*time.Second))
-		require.Contains(t, recorder.Body.String(), `{"type":"error","code":"unavailable","message":"the node is cut off"}`)
+		body = recorder.Body.String()
 		time.Sleep(time.Minute) // A directory refresh must end before virtual time stops.
 	})
+	return body
+}
+
+func TestWatchEndsOnANodeThatIsCutOff(t *testing.T) {
+	body := watchDuringOutage(t, func(isLate bool) (wire.Code, error) {
+		if isLate {
+			return wire.Code_CODE_OK, wire.Errorf(wire.Code_CODE_UNAVAILABLE, "the node is cut off")
+		}
+		return wire.Code_CODE_OK, nil
+	})
+	require.Contains(t, body, `{"type":"error","code":"unavailable","message":"the node is cut off"}`)
+}
+
+// A node in a minority partition stays usable while it reaches the controller, or a majority of an unrelated shard.
+func TestWatchEndsOnAUsableNodeThatReachesNoneOfItsShards(t *testing.T) {
+	for _, earlyCode := range []wire.Code{wire.Code_CODE_OK, wire.Code_CODE_OVERLOADED} {
+		body := watchDuringOutage(t, func(isLate bool) (wire.Code, error) {
+			if isLate {
+				return wire.Code_CODE_UNAVAILABLE, nil
+			}
+			return earlyCode, nil
+		})
+		require.Contains(t, body, `{"type":"error","code":"unavailable","message":"no shard of the watch serves this node`)
+	}
 }
 
 func TestBacklogOfAStreamHasACursorAfterEachPage(t *testing.T) {

@@ -13,4 +13,4 @@ The stricter check in `/readyz` would remove every node from a balancer once hal
 
 **Test.** `TestOnlyTheNodesOfAMinorityPartitionEndTheirWatches`.
 
-**Cost and limit.** While the catalog and half of the nodes are down, a stream with a failing shard ends on every node. A stream stays on a node that reaches the controller or most of its peers, even if its shard is beyond the partition.
+**Cost and limit.** While the catalog and half of the nodes are down, a stream with a failing shard ends on every node. The side that has the controller needs [another rule](watch-stays-beyond-its-shards.md).
