@@ -1,13 +1,48 @@
 package shard
 
 import (
+	"cmp"
+	"errors"
 	"slices"
 
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // checkQuota returns the refusal of a write that only adds to the stored bytes of a tenant above its quota, or nil.
+// It ends a bulk write after its leading steps that store nothing, so that the retry of applied steps is not refused.
 func (r *Replica) checkQuota(call *Call) *wire.Response {
+	refusal := r.findQuotaRefusal(call)
+	if refusal != nil && call.Request.Operation == wire.Operation_OPERATION_BULK_WRITE {
+		if count := r.countStepsWithoutEffect(call); count > 0 {
+			call.MaxStepCount = count
+			return nil
+		}
+	}
+	return refusal
+}
+
+// countStepsWithoutEffect counts the leading steps of a bulk write that an earlier attempt has applied, or whose condition fails.
+func (r *Replica) countStepsWithoutEffect(call *Call) (count int) {
+	evaluator, steps := &r.leader.evaluator, call.Request.Steps
+	for _, step := range steps[:cmp.Or(call.MaxStepCount, len(steps))] {
+		if !r.view.Span.Contains(call.tenant(), step.Key) {
+			break
+		}
+		_, isApplied, attemptErr := evaluator.findEarlierAttempt(call, step.Key)
+		refusal, conditionErr := evaluator.checkCondition(call.tenant(), step.Key, step.Condition, step.ExpectedTimestamp)
+		if err := errors.Join(attemptErr, conditionErr); err != nil {
+			r.host.Fail(err)
+			return 0
+		}
+		if !isApplied && refusal == nil {
+			break
+		}
+		count++
+	}
+	return count
+}
+
+func (r *Replica) findQuotaRefusal(call *Call) *wire.Response {
 	switch {
 	case call.IsOverQuota && call.Request.HasPut():
 		return wire.Refusef(wire.Code_CODE_LIMIT_EXCEEDED,

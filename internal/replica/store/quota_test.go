@@ -75,6 +75,8 @@ func TestPutsOfAFullTenantLeaveTheWriteQuotaToItsDeletes(t *testing.T) {
 	limiter := &s.rateLimiter
 	deletion := &wire.Request{Operation: wire.Operation_OPERATION_DELETE, TenantId: quotaTenant, Key: make([]byte, quotaRate)}
 	require.Nil(t, limiter.takeToken(put, 0))
+	steps := []*wire.TransactionStep{{Operation: wire.Operation_OPERATION_DELETE, Key: []byte("k")}}
+	require.Nil(t, limiter.takeToken(&wire.Request{Operation: wire.Operation_OPERATION_TRANSACT, TenantId: quotaTenant, Steps: steps}, 0))
 	require.Nil(t, limiter.takeToken(deletion, 0))
 	limiter.refundBatch(put)
 	require.NotNil(t, limiter.takeToken(deletion, 0), "a put without a charge was refunded")

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/internal/kvclient"
+	"github.com/driftproof/driftproof/internal/testing/history"
 	"github.com/driftproof/driftproof/internal/testing/knownissue"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -198,6 +199,40 @@ func TestWritesThatOnlyStoreARetryRecordEndAtTwiceTheStoredQuota(t *testing.T) {
 		}
 		setQuota(client, tenant, kvclient.LimitChange{StoredBytes: new(uint64(0))})
 	})
+}
+
+func TestStoredQuotaRefusesNoRetryOfAnAppliedBulkWrite(t *testing.T) {
+	for name, write := range map[string]Write{"puts": {}, "deletes": {IsDelete: true}} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, Config{Retention: time.Minute}, func(c *Cluster) {
+				client, tenant, _ := createQuotaTenant(c)
+				operator, batchID := c.NewClient(), c.NewIdempotencyID()
+				var writes []kvclient.Write
+				var records []*history.Record
+				for _, key := range []string{"a1", "a2"} {
+					record, prepared := client.prepareWrite(tenant, key, write)
+					record.BatchID, record.Invoked = batchID, c.Now()
+					writes, records = append(writes, prepared), append(records, client.addRecord(record))
+				}
+				client.InterceptResponse = func(request *wire.Request, response *wire.Response) bool {
+					if records[0].Shard != 0 || request.Operation != wire.Operation_OPERATION_BULK_WRITE || response.Code != wire.Code_CODE_OK {
+						return true
+					}
+					records[0].Shard, records[1].Shard = client.lastShard, client.lastShard
+					setQuota(operator, tenant, kvclient.LimitChange{StoredBytes: new(uint64(5 * quotaValueBytes))})
+					c.Sleep(15 * time.Second)
+					require.Equal(c, wire.Code_CODE_LIMIT_EXCEEDED, operator.Write(tenant, "absent", write).Code)
+					return false
+				}
+				ctx, cancel := c.driver.WithTimeout(context.Background(), 40*time.Second)
+				defer cancel()
+				require.Zero(c, client.openTenant(tenant).WriteBulk(ctx, writes))
+				_, fresh := client.prepareWrite(tenant, "absent", write)
+				require.Equal(c, wire.Code_CODE_LIMIT_EXCEEDED, wire.CodeOf(client.openTenant(tenant).WriteBulk(ctx, []kvclient.Write{fresh}).Err))
+				setQuota(client, tenant, kvclient.LimitChange{StoredBytes: new(uint64(0))})
+			})
+		})
+	}
 }
 
 func TestStoredQuotaCountsTransactionsAcrossShardsInTime(t *testing.T) {
