@@ -171,7 +171,8 @@ func (f *fixture) readState(withExpiries bool, options ...client.ReadOption) map
 	tenants, err := f.store.ListTenants(f.t.Context(), options...)
 	require.NoError(f.t, err)
 	state := map[string]string{}
-	for _, info := range slices.DeleteFunc(tenants, func(info client.TenantInfo) bool { return info.IsDeleting }) {
+	// A tenant whose deletion has begun is readable below its deleted_at, and a restore at such a timestamp has it.
+	for _, info := range tenants {
 		prefix := fmt.Sprintf("%s/%d/", info.Name, info.ID)
 		state[prefix] = ""
 		for item, err := range f.store.OpenTenant(info).Scan(f.t.Context(), client.ScanQuery{}, options...) {
