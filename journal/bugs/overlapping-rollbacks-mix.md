@@ -10,4 +10,4 @@
 
 **Cost.** One more log entry in each shard. Two rollbacks that start together may both fail.
 
-**Left.** The check cannot tell two rollbacks with exactly the same start timestamp from a repeat of its own request.
+**Later.** [A fence names its rollback](rollbacks-with-one-start-mix.md), which tells two with the same start apart.

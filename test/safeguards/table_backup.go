@@ -38,7 +38,7 @@ var backupSafeguards = []safeguard{
 	},
 	{
 		name: "I1-same-cluster", guard: inTransfer("TestRollbackNeedsABackupOfThisClusterOrOfItsSource"), expected: `"--in-place"\] did not fail`,
-		edits: []edit{replace("r.source.ClusterID == info.ClusterId", "true")},
+		edits: []edit{replace("source.ClusterID == info.ClusterId", "true")},
 	},
 	{
 		name: "I1-concurrent-writes", guard: inTransfer("TestRollbackSparesTheWritesOfClientsButNotExpiries"), expected: `the rollback overwrote a client's write`,

@@ -65,34 +65,55 @@ func (a *Archive) PlanRestore(ctx context.Context, runtime task.Runtime, at hlc.
 
 // PlanSpans is PlanRestore for the keys of spans, unless that is nil. Their window continues while another shard stops that of all keys.
 func (a *Archive) PlanSpans(ctx context.Context, runtime task.Runtime, at hlc.Timestamp, spans []keyspace.Span) (*Plan, error) {
+	latest, generation, err := a.findGeneration(ctx, at)
+	switch {
+	case err != nil:
+		return nil, err
+	case uint64(at) <= generation.RestorableUntil && (at != 0 || spans == nil):
+		return a.planGeneration(ctx, runtime, latest, generation, cmp.Or(at, hlc.Timestamp(generation.RestorableUntil)), nil)
+	case spans != nil:
+		if plan, err := a.planGeneration(ctx, runtime, latest, generation, cmp.Or(at, hlc.Max), spans); err != nil || plan.Timestamp >= at {
+			return plan, err
+		}
+	}
+	return nil, describeUnrestorable(latest, at)
+}
+
+// ReadClusterID returns the ID of the backup's cluster. It makes those checks of PlanSpans that need only the newest manifest.
+func (a *Archive) ReadClusterID(ctx context.Context, at hlc.Timestamp) (string, error) {
+	latest, _, err := a.findGeneration(ctx, at)
+	if err != nil {
+		return "", err
+	}
+	return latest.ClusterId, nil
+}
+
+// findGeneration returns the newest intact manifest, and the only one of its generations that can have timestamp at.
+func (a *Archive) findGeneration(ctx context.Context, at hlc.Timestamp) (*Manifest, *wire.Generation, error) {
 	latest, damage, err := a.readLatestIntact(ctx)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if damage != nil && (at == 0 || uint64(at) > latest.Until) {
-		return nil, fmt.Errorf("%w; the newest intact manifest reaches up to %s", damage, FormatTimestamp(hlc.Timestamp(latest.Until)))
+		return nil, nil, fmt.Errorf("%w; the newest intact manifest reaches up to %s", damage, FormatTimestamp(hlc.Timestamp(latest.Until)))
 	}
 	for _, generation := range slices.Backward(latest.Generations) {
-		switch {
-		case generation.CompleteNumber == 0 || (at != 0 && uint64(at) < generation.RestorableFrom):
-			continue
-		case uint64(at) <= generation.RestorableUntil && (at != 0 || spans == nil):
-			return a.planGeneration(ctx, runtime, latest, generation, cmp.Or(at, hlc.Timestamp(generation.RestorableUntil)), nil)
-		case spans != nil && uint64(at) <= latest.GetRoundTimestamp():
-			if plan, err := a.planGeneration(ctx, runtime, latest, generation, cmp.Or(at, hlc.Max), spans); err != nil || plan.Timestamp >= at {
-				return plan, err
-			}
+		if generation.CompleteNumber != 0 && (at == 0 || (generation.RestorableFrom <= uint64(at) && uint64(at) <= latest.GetRoundTimestamp())) {
+			return latest, generation, nil
 		}
-		break
 	}
+	return nil, nil, describeUnrestorable(latest, at)
+}
+
+func describeUnrestorable(latest *Manifest, at hlc.Timestamp) error {
 	var intervals []string
 	for _, window := range ListWindows(latest.Manifest) {
 		intervals = append(intervals, fmt.Sprintf("from %s to %s", FormatTimestamp(window.From), FormatTimestamp(window.Until)))
 	}
 	if len(intervals) == 0 {
-		return nil, errNoFullBackup
+		return errNoFullBackup
 	}
-	return nil, fmt.Errorf("%w: it is %s, and the backup reaches %s", ErrNotRestorable, FormatTimestamp(at), strings.Join(intervals, ", and "))
+	return fmt.Errorf("%w: it is %s, and the backup reaches %s", ErrNotRestorable, FormatTimestamp(at), strings.Join(intervals, ", and "))
 }
 
 // VisitGenerations passes visit the plan for the end of each complete generation, newest first, until it returns false or an error.

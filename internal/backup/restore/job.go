@@ -88,18 +88,32 @@ func (n Node) RunJob(ctx context.Context, job *wire.RestoreJob, store JobStore, 
 
 func (n Node) restoreFromURL(ctx context.Context, run *Run) error {
 	options := run.config.Options
-	if options.IsRollback() {
-		if err := run.beginRollback(ctx); err != nil {
+	describeArchiveError := func(err error) error {
+		return run.describeRefusal(fmt.Errorf("%s: %w", options.Url, classifyArchiveError(err)))
+	}
+	opened, err := n.openArchive(ctx, run)
+	if err != nil {
+		return describeArchiveError(err)
+	}
+	// The start ends the tenant's other rollbacks, so it follows the quick checks. Its request cannot wait for the whole plan.
+	if options.IsRollback() && run.GetProgress().StartedAt == 0 {
+		clusterID, err := opened.ReadClusterID(ctx, hlc.Timestamp(options.At))
+		if err != nil {
+			return describeArchiveError(err)
+		}
+		if _, err = run.findRollbackTarget(ctx); err == nil {
+			err = run.checkSourceCluster(ctx, &Source{Plan: archive.Plan{ClusterID: clusterID}})
+		}
+		if err == nil {
+			err = run.beginRollback(ctx)
+		}
+		if err != nil {
 			return run.describeRefusal(err)
 		}
 	}
-	opened, err := n.openArchive(ctx, run)
-	var source *Source
-	if err == nil {
-		source, err = n.selectSource(ctx, opened, options, hlc.Timestamp(cmp.Or(run.GetProgress().At, options.At)))
-	}
+	source, err := n.selectSource(ctx, opened, options, hlc.Timestamp(cmp.Or(run.GetProgress().At, options.At)))
 	if err != nil {
-		return run.describeRefusal(fmt.Errorf("%s: %w", options.Url, classifyArchiveError(err)))
+		return describeArchiveError(err)
 	}
 	if options.VerifyOnly && options.At == 0 {
 		source.Verify = func(ctx context.Context) error { return run.verifyGenerations(ctx, opened) }

@@ -7,7 +7,7 @@ package restore
 //  3. It fences at its start, which puts every later write above that, whatever the shard's clock.
 //     It gives up if it finds another rollback's fence at or above its first, because that rollback may have written in between.
 //
-// Only then does it report the start, and read the backup.
+// Only then does it report the start, and read the backup's data.
 
 import (
 	"bytes"
@@ -31,7 +31,7 @@ func (r *Run) rollBackTenant(ctx context.Context) error {
 			"tenant %q has ID %d in the cluster and ID %d in the backup, so it is another tenant; restore it with --as", tenant.Name, existingID, tenant.Id)
 	}
 	if err == nil {
-		err = r.call(ctx, r.checkSourceCluster)
+		err = r.checkSourceCluster(ctx, r.source)
 	}
 	if err == nil {
 		err = r.beginRollback(ctx)
@@ -135,16 +135,20 @@ func (r *Run) AbandonRollback(ctx context.Context, cause error) error {
 }
 
 // checkSourceCluster refuses a backup whose tenant IDs mean nothing here: every new cluster issues the same ones.
-func (r *Run) checkSourceCluster(ctx context.Context) error {
-	info, err := r.config.Session.GetCatalogInfo(ctx, kvclient.OptionalTimestamp{})
+func (r *Run) checkSourceCluster(ctx context.Context, source *Source) error {
+	var info *wire.CatalogInfo
+	err := r.call(ctx, func(ctx context.Context) (err error) {
+		info, err = r.config.Session.GetCatalogInfo(ctx, kvclient.OptionalTimestamp{})
+		return err
+	})
 	// safeguard: I1-same-cluster
-	if err != nil || r.source.ClusterID == info.ClusterId || (r.source.ClusterID != "" && r.source.ClusterID == info.Restore.GetSourceClusterId()) {
+	if err != nil || source.ClusterID == info.ClusterId || (source.ClusterID != "" && source.ClusterID == info.Restore.GetSourceClusterId()) {
 		return err
 	}
 	// A restore below cluster version 4 has recorded only its backup.
-	if r.source.ListRestoreIDs != nil && slices.ContainsFunc(r.source.ListRestoreIDs(), func(id []byte) bool { return bytes.Equal(id, info.Restore.GetBackupId()) }) {
+	if source.ListRestoreIDs != nil && slices.ContainsFunc(source.ListRestoreIDs(), func(id []byte) bool { return bytes.Equal(id, info.Restore.GetBackupId()) }) {
 		return nil
 	}
 	return wire.Errorf(wire.Code_CODE_CONDITION_FAILED, "the backup is of another cluster, %.64q, so its tenant %q is not that of cluster %q; restore it with --as",
-		r.source.ClusterID, r.tenants[0].Name, info.ClusterId)
+		source.ClusterID, r.config.Options.Tenant, info.ClusterId)
 }

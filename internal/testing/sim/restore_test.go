@@ -245,6 +245,35 @@ func TestRollbackEndsTheWritesOfAKilledOne(t *testing.T) {
 	})
 }
 
+// A rollback from a directory is running, and the request's URL or timestamp is mistyped.
+func TestRefusedRollbackDoesNotEndARunningOne(t *testing.T) {
+	for name, test := range map[string]struct {
+		at            kvclient.OptionalTimestamp
+		hasEmptyStore bool
+		expectedError string
+	}{
+		"no_backup":       {hasEmptyStore: true, expectedError: archive.ErrNoBackup.Error()},
+		"early_timestamp": {at: kvclient.Explicit(1), expectedError: archive.ErrNotRestorable.Error()},
+		"late_timestamp":  {at: kvclient.Explicit(1 << 61), expectedError: archive.ErrNotRestorable.Error()},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, Config{Retention: time.Minute}, func(c *Cluster) {
+				client, expected, _ := startRollbackScenario(c)
+				require.NoError(c, client.session.ObserveTenant(context.Background(), 1))
+				runningStartedAt := client.session.Timestamp()
+				if test.hasEmptyStore {
+					c.ObjectStore.Open = func(_ *Node, opened *archive.Archive) { opened.Store = &storetest.Memory{} }
+				}
+				restore := client.WaitForRestore(client.StartRestore(kvclient.RestoreOptions{Tenant: "acme", IsInPlace: true, At: test.at}), nil)
+				require.ErrorContains(c, restore.Err, test.expectedError)
+				require.NoError(c, client.sendLateRollbackWrite(runningStartedAt))
+				expected[0].Digest, expected[2].Digest = history.ComputeDigest([]byte("client")), history.ComputeDigest([]byte("late"))
+				client.requireRestoredContent(expected)
+			})
+		})
+	}
+}
+
 func TestRollbackKeepsAWriteThatFollowsItsStartOnASlowClock(t *testing.T) {
 	runScenario(t, Config{}, func(c *Cluster) {
 		client, expected, put := startRollbackScenario(c)
