@@ -120,8 +120,10 @@ type Declaration struct {
 	LostNodeIds []uint64 `protobuf:"varint,2,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`
 	// The node that runs the rebuild of which it is a part, or 0.
 	RebuildingNodeId uint64 `protobuf:"varint,3,opt,name=rebuilding_node_id,json=rebuildingNodeId,proto3" json:"rebuilding_node_id,omitempty"`
-	// Set once its last check has passed, from cluster version 5: the nodes other than the coordinator that have reserved it.
-	ApproverIds   []uint64 `protobuf:"varint,4,rep,packed,name=approver_ids,json=approverIds,proto3" json:"approver_ids,omitempty"`
+	// Set once its last check has passed, from cluster version 5: the nodes that have reserved it.
+	ApproverIds []uint64 `protobuf:"varint,4,rep,packed,name=approver_ids,json=approverIds,proto3" json:"approver_ids,omitempty"`
+	// Set with approver_ids. If it is one of them, it has stored the approval before any other.
+	CoordinatorId uint64 `protobuf:"varint,5,opt,name=coordinator_id,json=coordinatorId,proto3" json:"coordinator_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -182,6 +184,13 @@ func (x *Declaration) GetApproverIds() []uint64 {
 		return x.ApproverIds
 	}
 	return nil
+}
+
+func (x *Declaration) GetCoordinatorId() uint64 {
+	if x != nil {
+		return x.CoordinatorId
+	}
+	return 0
 }
 
 // Reservations is a node's durable record of the declarations that are reserved on it.
@@ -447,12 +456,13 @@ const file_internal_wire_recovery_proto_rawDesc = "" +
 	"\x11inactive_node_ids\x18\x03 \x03(\x04R\x0finactiveNodeIds\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12#\n" +
 	"\rnode_sequence\x18\x05 \x01(\x04R\fnodeSequence\x12(\n" +
-	"\x10leaving_node_ids\x18\x06 \x03(\x04R\x0eleavingNodeIds\"\x92\x01\n" +
+	"\x10leaving_node_ids\x18\x06 \x03(\x04R\x0eleavingNodeIds\"\xb9\x01\n" +
 	"\vDeclaration\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\"\n" +
 	"\rlost_node_ids\x18\x02 \x03(\x04R\vlostNodeIds\x12,\n" +
 	"\x12rebuilding_node_id\x18\x03 \x01(\x04R\x10rebuildingNodeId\x12!\n" +
-	"\fapprover_ids\x18\x04 \x03(\x04R\vapproverIds\"W\n" +
+	"\fapprover_ids\x18\x04 \x03(\x04R\vapproverIds\x12%\n" +
+	"\x0ecoordinator_id\x18\x05 \x01(\x04R\rcoordinatorId\"W\n" +
 	"\fReservations\x12G\n" +
 	"\fdeclarations\x18\x01 \x03(\v2#.driftproof.internal.v1.DeclarationR\fdeclarations\"\xea\x01\n" +
 	"\x11InspectionRequest\x12\"\n" +

@@ -15,6 +15,6 @@ It releases the approval only once so many reservations have expired that no maj
 | A reservation lasts until its coordinator releases it | A dead coordinator would block other declarations, and an ordinary loss of a disk needs none to do the same harm |
 | An expired reservation counts as a loss | It may be one whose check failed and whose release was lost |
 
-**Cost.** One more durable round, from cluster version 5. A declaration whose majority of approvers is down together can still take effect when they return.
+**Cost.** One more durable round, from cluster version 5. A majority proved [too weak](partial-approval-records-a-loss.md), so all must now approve.
 
 **Test.** `TestInterruptedDeclarationHasNoLateEffect`.

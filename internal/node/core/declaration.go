@@ -40,7 +40,7 @@ func (t *declarationTable) update(request *wire.InspectionRequest, now time.Time
 		switch index := slices.IndexFunc(t.reservations, func(other reservation) bool { return other.declaration.Id == requested.Id }); {
 		case index < 0 && !isApproved(requested):
 			t.reservations = append(t.reservations, reservation{declaration: requested, expiresAt: now.Add(reservationLifetime)})
-		case index >= 0 && isApproved(requested):
+		case index >= 0 && isApproved(requested) && !isApproved(t.reservations[index].declaration):
 			t.reservations[index].declaration = requested
 		}
 	}
@@ -156,7 +156,18 @@ func (d *declaration) checkHeartbeats() error {
 	return nil
 }
 
-// end releases the coordinator's own reservation, which excludes other rebuilds.
+// end releases the coordinator's own reservation, which excludes other rebuilds. An approval remains for completeDeclarations.
 func (d *declaration) end() {
-	d.node.declarations.update(&wire.InspectionRequest{ReleasedId: d.Id}, d.node.config.Runtime.Now())
+	table := &d.node.declarations
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	switch index := slices.IndexFunc(table.reservations, func(other reservation) bool { return other.declaration.Id == d.Id }); {
+	case index < 0:
+	case isApproved(table.reservations[index].declaration):
+		approved := table.reservations[index].declaration.CloneVT()
+		approved.RebuildingNodeId = 0
+		table.reservations[index].declaration = approved
+	default:
+		table.reservations = slices.Delete(table.reservations, index, index+1)
+	}
 }

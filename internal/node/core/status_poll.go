@@ -47,7 +47,22 @@ type cachedStatusPoll struct {
 
 // describeProcess is the whole answer to OPERATION_INSPECT_NODE while the store is not open.
 func (n *Node) describeProcess() *wire.NodeReport {
-	return &wire.NodeReport{Node: n.membership.DescribeSelf(), LostNodeIds: n.directory.GetAbsentNodes().GetLostNodeIds()}
+	// An approval is released only after its loss is recorded, so this order shows at least one of them.
+	declarations := n.directory.GetReservations()
+	return &wire.NodeReport{Node: n.membership.DescribeSelf(), Declarations: declarations, LostNodeIds: n.directory.GetAbsentNodes().GetLostNodeIds()}
+}
+
+// applyInspection returns once the changes of request are durable.
+func (n *Node) applyInspection(ctx context.Context, request *wire.InspectionRequest) (*wire.NodeReport, error) {
+	declarations := n.declarations.update(request, n.config.Runtime.Now())
+	for n.membership.AddLostNodes(request.LostNodeIds); !n.isInspectionDurable(request); {
+		if err := n.config.Runtime.Sleep(ctx, lossPollInterval); err != nil {
+			return nil, err
+		}
+	}
+	report := n.describeProcess()
+	report.Declarations = declarations
+	return report, nil
 }
 
 // handleInspection executes OPERATION_INSPECT_NODE.
@@ -63,14 +78,11 @@ func (c *incarnation) handleInspection(encoded *wire.Request) (*wire.NodeReport,
 	runtime := c.node.config.Runtime
 	ctx, cancel := runtime.WithTimeout(c.tasks.ctx, inspectionTimeout)
 	defer cancel()
-	declarations := c.node.declarations.update(request, runtime.Now())
-	for c.node.membership.AddLostNodes(ids); !c.node.isInspectionDurable(request); {
-		if err := runtime.Sleep(ctx, lossPollInterval); err != nil {
-			return nil, err
-		}
+	report, err := c.node.applyInspection(ctx, request)
+	if err != nil {
+		return nil, err
 	}
-	report := c.node.describeProcess()
-	report.Declarations, report.LivePeerIds = declarations, c.store.ListLivePeerIDs()
+	report.LivePeerIds = c.store.ListLivePeerIDs()
 	return report, c.statusPollCache.inspectionPager.AddStoreState(report, c.store, request.Cursor, runtime.Uint64)
 }
 

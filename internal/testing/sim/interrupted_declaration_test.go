@@ -10,6 +10,13 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
+func startDeclaration(coordinator, named *Node) {
+	coordinator.instance.Go(func() {
+		request := &wire.Request{Operation: wire.Operation_OPERATION_DECLARE_LOST, Value: wire.Marshal(&wire.AbsentNodes{LostNodeIds: []uint64{uint64(named.id)}})}
+		coordinator.instance.core.Submit([]*wire.Request{request}, func(*wire.Response) {})
+	})
+}
+
 // interruptDeclaration has the last node declare the first one lost. It cuts that coordinator off at the first request
 // for which isInterrupted is true, and starts the first node again. It returns once the reservations have expired.
 func interruptDeclaration(c *Cluster, isInterrupted func(request *wire.InspectionRequest, receiver *Node) bool) {
@@ -25,10 +32,7 @@ func interruptDeclaration(c *Cluster, isInterrupted func(request *wire.Inspectio
 			c.observeNodeCall = nil
 		}
 	}
-	coordinator.instance.Go(func() {
-		request := &wire.Request{Operation: wire.Operation_OPERATION_DECLARE_LOST, Value: wire.Marshal(&wire.AbsentNodes{LostNodeIds: []uint64{uint64(named.id)}})}
-		coordinator.instance.core.Submit([]*wire.Request{request}, func(*wire.Response) {})
-	})
+	startDeclaration(coordinator, named)
 	c.WaitUntil("the coordinator is cut off", func() bool { return c.observeNodeCall == nil })
 	named.Start()
 	c.Sleep(90 * time.Second)
@@ -55,6 +59,56 @@ func TestInterruptedDeclarationHasNoLateEffect(t *testing.T) {
 				c.HealNetwork()
 				c.Sleep(20 * time.Second)
 				require.Equal(c, test.isLost, named.id != originalID, "the coordinator's return has changed the outcome")
+			})
+		})
+	}
+}
+
+// The approvers of an interrupted declaration are cut off while the other reservations expire, and while a second node is declared lost.
+func TestPartialApprovalDoesNotOutlastASecondDeclaration(t *testing.T) {
+	for name, test := range map[string]struct{ nodeCount, approverCount int }{
+		"one of two approvers":              {4, 1},
+		"a majority without a shared shard": {7, 3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenarioWithSeeds(t, 1, Config{NodeCount: test.nodeCount, RepairDelay: time.Hour}, func(c *Cluster) {
+				client, tenant, _ := createTenantWithKey(c)
+				first, coordinator, second, approvers := c.Nodes[0], c.Nodes[1], c.Nodes[2], c.Nodes[3:3+test.approverCount]
+				firstID := first.id
+				first.Kill()
+				first.lostID, first.mayKeepID = first.id, true
+				c.Sleep(time.Second)
+				c.observeNodeCall = func(_, _ *Node, request *wire.Request) {
+					inspection := &wire.InspectionRequest{}
+					if request.Operation == wire.Operation_OPERATION_INSPECT_NODE && inspection.UnmarshalVT(request.Value) == nil &&
+						len(inspection.Reservation.GetApproverIds()) > 0 {
+						c.Partition(second)
+						c.observeNodeCall = nil
+					}
+				}
+				startDeclaration(coordinator, first)
+				c.WaitUntil("the third round begins", func() bool { return c.observeNodeCall == nil })
+				c.Sleep(500 * time.Millisecond)
+				c.Partition(approvers...)
+				c.Sleep(70 * time.Second)
+				c.HealNetwork()
+				c.Partition(approvers...)
+				first.Start()
+				c.Sleep(20 * time.Second)
+				require.Equal(c, firstID, first.id, "the loss was recorded without the approval of a member of its shards")
+
+				second.Kill()
+				second.lostID, second.mayKeepID = second.id, true
+				c.Sleep(5 * time.Second)
+				startDeclaration(coordinator, second)
+				c.Sleep(30 * time.Second)
+				c.HealNetwork()
+				c.Sleep(30 * time.Second)
+				require.Equal(c, firstID, first.id, "the first declaration has taken effect after the second")
+				require.True(c, client.Get(tenant, "key", Read{}).IsServed())
+				second.Start()
+				c.Sleep(20 * time.Second)
+				require.Equal(c, firstID, first.id, "the first declaration has taken effect without one reservation")
 			})
 		})
 	}
