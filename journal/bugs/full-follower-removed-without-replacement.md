@@ -11,4 +11,4 @@ Without a target the voter stays, and [deletes what its shard has removed](../de
 
 **Tests.** `TestPausedVoterIsReplacedOnlyWithoutLosingAZone` and `TestShardWithAFullVoterSurvivesAnotherFailure` replace the tests that required the removal. `TestSeedsWithAFullDisk` now ends with a kill or a lost disk.
 
-**Cost.** A node that another program has filled keeps its replicas, and stays full. Until `cluster upgrade`, a paused replica frees its deleted data only if a snapshot fits.
+**Cost.** A node that another program has filled keeps its replicas, and stays full. Until `cluster upgrade`, a paused replica frees its deleted data only [if a snapshot fits](full-node-stays-full-before-upgrade.md).

@@ -32,6 +32,8 @@ type transfer struct {
 	sender snapshotOrigin
 	header *wire.SnapshotHeader
 	staged *mvcc.Import
+	// receivedBytes belongs to the owner of staged.
+	receivedBytes, replacedBytes uint64
 	// The receiver's mutex guards the rest. isBusy is set while a task handles a part, and so owns staged.
 	isBusy        bool
 	nextPartIndex uint64
@@ -203,7 +205,8 @@ func (r *snapshotReceiver) receivePart(from keyspace.NodeID, boot lease.BootID, 
 	if err := t.staged.Write(part.Chunk); err != nil {
 		return err
 	}
-	if !s.spaceGuard.admitSnapshot(from, t.header, t.staged.GetStagedBytes()) {
+	t.receivedBytes += uint64(len(part.Chunk))
+	if !s.spaceGuard.admitSnapshot(from, t.header, t.staged.GetStagedBytes(), t.receivedBytes < t.replacedBytes) {
 		return fmt.Errorf("node %d cannot stage shard %d: %w", s.config.Node, t.header.State.Shard.ShardId, diskspace.ErrNoSpace)
 	}
 	return nil
@@ -224,8 +227,12 @@ func (r *snapshotReceiver) beginTransfer(sender snapshotOrigin, id uint64, heade
 	if member := descriptor.FindByNode(s.config.Node); member == nil || member.ReplicaId != header.ToReplicaId {
 		return fmt.Errorf("the snapshot's descriptor does not put replica %d on node %d", header.ToReplicaId, s.config.Node)
 	}
+	replacedBytes, err := s.spaceGuard.measureReplacedBytes(header)
+	if err != nil {
+		return err
+	}
 	wasRefused, isDelayed := s.spaceGuard.getShortage(header)
-	if isDelayed || !s.spaceGuard.admitSnapshot(sender.node, header, 0) {
+	if isDelayed || !s.spaceGuard.admitSnapshot(sender.node, header, 0, replacedBytes > 0) {
 		return fmt.Errorf("node %d cannot receive shard %d: %w", s.config.Node, descriptor.ShardId, diskspace.ErrNoSpace)
 	}
 	if _, err := s.claims.reserve(header.State, false); err != nil {
@@ -244,7 +251,9 @@ func (r *snapshotReceiver) beginTransfer(sender snapshotOrigin, id uint64, heade
 	}
 	staged, err := s.config.Engine.NewFittingImport(makeStoredShard(header), wasRefused)
 	if err == nil {
-		r.put(&transfer{id: id, sender: sender, header: header, staged: staged, nextPartIndex: 1, usedAt: s.config.Clock.Read().Monotonic})
+		r.put(&transfer{
+			id: id, sender: sender, header: header, staged: staged, replacedBytes: replacedBytes, nextPartIndex: 1, usedAt: s.config.Clock.Read().Monotonic,
+		})
 	}
 	return err
 }

@@ -93,13 +93,22 @@ func (g *spaceGuard) isSnapshotNeeded(header *wire.SnapshotHeader) bool {
 	return header.IsNeededForQuorum || !g.store.config.VersionGate.IsActive(clusterversion.Extended)
 }
 
+// measureReplacedBytes returns the size below which the snapshot of header frees space. It is 0 once pruning frees that space instead.
+func (g *spaceGuard) measureReplacedBytes(header *wire.SnapshotHeader) (uint64, error) {
+	if g.store.config.VersionGate.IsActive(clusterversion.Guarded) {
+		return 0, nil
+	}
+	return g.store.config.Engine.EstimateFlushedSize(header.State.Shard.Span())
+}
+
 // admitSnapshot reports whether the transfer of header from node may continue, and otherwise tells its sender.
-func (g *spaceGuard) admitSnapshot(from keyspace.NodeID, header *wire.SnapshotHeader, stagedBytes uint64) bool {
+// isShrinking is true while the transfer is smaller than the result of measureReplacedBytes.
+func (g *spaceGuard) admitSnapshot(from keyspace.NodeID, header *wire.SnapshotHeader, stagedBytes uint64, isShrinking bool) bool {
 	s, shard, class := g.store, header.State.Shard, diskspace.Replication
 	isNeeded := g.isSnapshotNeeded(header)
 	if !shard.FindByNode(s.config.Node).IsVoter() {
 		class = diskspace.Optional
-	} else if isNeeded || shard.ID() == keyspace.CatalogShard {
+	} else if isNeeded || isShrinking || shard.ID() == keyspace.CatalogShard {
 		class = diskspace.Quorum
 	}
 	if s.config.Space.ReadFreeBytes(class) > 0 {

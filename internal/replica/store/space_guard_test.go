@@ -1,9 +1,14 @@
 package store
 
 import (
+	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"io"
+	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -11,7 +16,11 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/driftproof/driftproof/internal/base/clusterversion"
+	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/replica/consensus"
+	"github.com/driftproof/driftproof/internal/storage/diskspace"
+	"github.com/driftproof/driftproof/internal/storage/mvcc"
+	"github.com/driftproof/driftproof/internal/testing/knownissue"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -82,13 +91,91 @@ func TestNodeStopsEachKindOfSnapshotAtItsFloor(t *testing.T) {
 			header := &wire.SnapshotHeader{State: &wire.ShardState{Shard: descriptor}, FromReplicaId: 2, ToReplicaId: 1, IsNeededForQuorum: test.isNeeded}
 			isAdmitted := func(availableBytes uint64) (isAdmitted bool) {
 				f.setAvailableBytes(fileSystem, availableBytes)
-				f.runUnlocked(func() { isAdmitted = f.store.spaceGuard.admitSnapshot(2, header, 0) })
+				f.runUnlocked(func() { isAdmitted = f.store.spaceGuard.admitSnapshot(2, header, 0, false) })
 				return isAdmitted
 			}
 			require.False(f, isAdmitted(test.floorBytes), "%s at the floor", name)
 			require.True(f, isAdmitted(test.floorBytes+1<<20), "%s above the floor", name)
 		}
 	})
+}
+
+// The fixture has cluster version 4, at which a replica cannot prune.
+func TestFullVoterTakesAShrinkingSnapshotBeforeTheUpgrade(t *testing.T) {
+	fileSystem := vfs.NewMem()
+	runWithEngineFS(t, fileSystem, func(f *storeFixture) {
+		engine := f.config.Engine
+		putValue := func(key string, byteCount int) {
+			value, batch := make([]byte, byteCount), engine.NewBatch()
+			_, _ = rand.NewChaCha8([32]byte{}).Read(value)
+			batch.PutVersion(testShard, 1, []byte(key), mvcc.Version{Timestamp: 1, Value: value}, keyspace.RequestID{})
+			require.NoError(f, batch.Commit())
+		}
+		exportParts := func() []*wire.SnapshotPart {
+			export, err := engine.NewExport(testShard)
+			require.NoError(f, err)
+			defer func() { require.NoError(f, export.Close()) }()
+			parts := []*wire.SnapshotPart{{Header: &wire.SnapshotHeader{State: export.Shard.State, FromReplicaId: 2, ToReplicaId: 1}}}
+			for {
+				chunk, err := export.Next()
+				if errors.Is(err, io.EOF) {
+					return append(parts, &wire.SnapshotPart{PartIndex: uint64(len(parts)), IsLast: true})
+				}
+				require.NoError(f, err)
+				parts = append(parts, &wire.SnapshotPart{PartIndex: uint64(len(parts)), Chunk: slices.Clone(chunk)})
+			}
+		}
+		receiveParts := func(parts []*wire.SnapshotPart) (err error) {
+			for index := 0; index < len(parts) && err == nil; index++ {
+				f.runUnlocked(func() { err = f.store.receiver.receivePart(2, 0, parts[index]) })
+			}
+			return err
+		}
+		smaller := exportParts()
+		putValue("flushed", 32<<10)
+		require.NoError(f, engine.Flush())
+		putValue("missed", 64<<10) // The estimate of the replica's size omits the memtable.
+		larger := exportParts()
+
+		f.setAvailableBytes(fileSystem, testReserveBytes/2)
+		require.NoError(f, receiveParts(smaller))
+		require.ErrorIs(f, receiveParts(larger), diskspace.ErrNoSpace)
+	})
+}
+
+// versionRequestRecorder records whether the store has begun to prune.
+type versionRequestRecorder struct {
+	Network
+	hasRequest atomic.Bool
+}
+
+func (r *versionRequestRecorder) Call(ctx context.Context, node keyspace.NodeID, payload []byte) ([]byte, error) {
+	reader := frameReader{remaining: payload}
+	if kind, _ := reader.readHeader(); kind == frameVersions {
+		r.hasRequest.Store(true)
+	}
+	return r.Network.Call(ctx, node, payload)
+}
+
+func isPruningAttempted(t *testing.T, version clusterversion.Version) bool {
+	fileSystem, recorder := vfs.NewMem(), &versionRequestRecorder{}
+	runWithEngineFS(t, fileSystem, func(f *storeFixture) {
+		f.runUnlocked(f.store.Close)
+		recorder.Network, f.config.Network = f, recorder
+		f.config.VersionGate = func() clusterversion.State { return clusterversion.State{Required: version, Active: version} }
+		f.openStore()
+		f.setAvailableBytes(fileSystem, testReserveBytes/2)
+		for deadline := f.Read().Monotonic + 8*snapshotRequestDelay; !recorder.hasRequest.Load() && f.Read().Monotonic < deadline; f.advanceTime() {
+			f.deliverCommittedEntry(wire.MutationKind_MUTATION_KIND_PUT, nil)
+		}
+	})
+	return recorder.hasRequest.Load()
+}
+
+// Only pruning frees the deleted data of a replica whose missed writes do not fit.
+func TestPausedReplicaPrunesBeforeTheUpgrade(t *testing.T) {
+	require.True(t, isPruningAttempted(t, clusterversion.Guarded))
+	require.True(knownissue.ExpectFailure(t), isPruningAttempted(t, clusterversion.Extended))
 }
 
 const testReserveBytes = 128 << 20

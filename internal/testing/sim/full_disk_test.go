@@ -15,6 +15,7 @@ import (
 	"github.com/driftproof/driftproof/internal/kvclient"
 	"github.com/driftproof/driftproof/internal/storage/diskspace"
 	"github.com/driftproof/driftproof/internal/storage/mvcc"
+	"github.com/driftproof/driftproof/internal/testing/knownissue"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -166,6 +167,22 @@ func TestShardWithAFullVoterSurvivesAnotherFailure(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The new leader can commit no entry of its term, since the only other voter takes neither the backlog nor a snapshot.
+func TestReadsContinueBesideAFullVoterThatHasMissedMoreThanItsFreeSpace(t *testing.T) {
+	const freeBytes = 4 << 20
+	runScenario(t, retainingConfig, func(c *Cluster) {
+		client, tenant, _ := createTenantWithKey(c)
+		client.MustLead(tenant.ID, "key", c.Nodes[0])
+		_, removeLimit := limitDiskCapacity(c.Nodes[2], c.Nodes[2].disk.measureUsedBytes()+freeBytes)
+		putValues(client, tenant, 2*freeBytes)
+		c.Nodes[0].Kill()
+		isReadable := func() bool { return client.Get(tenant, "key", Read{}).IsServed() }
+		require.True(knownissue.ExpectFailure(t), isTrueWithin(c, 30*time.Second, isReadable))
+		removeLimit()
+		c.WaitUntil("gets resume once the volume has space", isReadable)
+	})
 }
 
 func TestPrunedReplicaAnswersNothingUntilItHasASnapshot(t *testing.T) {
