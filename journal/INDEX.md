@@ -46,6 +46,7 @@
 - [The cost of a request before the store](decisions/interface-cost.md)
 - [One node admits a large batch](decisions/large-batch-admission.md)
 - [`parcel` with 6.5 KiB values](decisions/large-values.md)
+- [Requests that arrive after their caller has given up](decisions/late-requests.md)
 - [Modelling the lease protocol](decisions/lease-model.md)
 - [A slow upload lends its memory](decisions/lending-upload-memory.md)
 - [The load generator's cost and isolation](decisions/load-generator.md)
@@ -60,6 +61,7 @@
 - [Only builds of cluster version 3 and later run beside this one](decisions/oldest-peer.md)
 - [An overloaded shard could not split](decisions/overloaded-shards.md)
 - [Packets between nodes at the fleet's rate](decisions/packets-between-nodes.md)
+- [A round of the backup may write partial manifests](decisions/partial-manifests.md)
 - [The node-to-node transport](decisions/peer-transport.md)
 - [Capacity from congestion, and placement at rest](decisions/placement-at-rest.md)
 - [Balancing by measured speed, which lost](decisions/placement-by-capacity.md)
@@ -67,6 +69,7 @@
 - [Relieving a hot range](decisions/placement-hot-ranges.md)
 - [Placing replicas and leaders](decisions/placement.md)
 - [Restoring to any timestamp, and rolling a tenant back](decisions/point-in-time-restore.md)
+- [A paused replica deletes what its shard has removed](decisions/pruning.md)
 - [The HTTP, gRPC and command-line layers](decisions/public-interfaces.md)
 - [The Python and Node.js clients, and the OpenAPI file](decisions/python-and-nodejs-clients.md)
 - [Quotas on written and stored bytes](decisions/quotas.md)
@@ -81,6 +84,7 @@
 - [Modelling the restart rule](decisions/restart-model.md)
 - [Restarting on a disk that may be old](decisions/restart-recovery.md)
 - [Reverse and keys-only scans](decisions/reverse-scans.md)
+- [The rollback fence](decisions/rollback-fence.md)
 - [A client looks up the routes that it uses](decisions/route-lookups.md)
 - [RunTransaction, and the benchmark of transactions](decisions/run-transaction.md)
 - [Advancing the safe point](decisions/safe-point.md)
@@ -95,6 +99,7 @@
 - [Limits and lifetime of snapshots](decisions/snapshot-limits.md)
 - [Splits, merges and replicas without state](decisions/splits-and-merges.md)
 - [Standard terms in the code, and one backoff type](decisions/standard-terms.md)
+- [Each placement step reports its progress or its refusal](decisions/steps-report-progress.md)
 - [A current multi-get checks its keys after it has read them](decisions/strict-multi-get.md)
 - [Sweeping by a scan, without an index or a fork of Pebble](decisions/sweep-by-scan.md)
 - [A retention for one tenant](decisions/tenant-retention.md)
@@ -106,12 +111,14 @@
 - [A maximum age for a node's token table](decisions/token-table-age.md)
 - [Transactions across shards](decisions/transactions.md)
 - [One node holds all shards until there are three](decisions/unreplicated-clusters.md)
+- [Memory that slow callers cannot take](decisions/upload-reserve-and-watch-limit.md)
 - [Writing a large value once](decisions/value-files.md)
 - [A watch is a long-polling read](decisions/watch.md)
 - [Rounds for reads, and fewer for writes](decisions/write-rounds.md)
 
 ## Measurements
 
+- [What the first fixes of cluster version 5 cost](measurements/cost-of-the-fixes-of-version-5.md)
 - [A run at the default retention](measurements/default-retention.md)
 - [Two hours under faults](measurements/duration.md)
 - [Figures of earlier builds](measurements/earlier-figures.md)
@@ -141,6 +148,7 @@
 - [The cost of a stored write](measurements/storage-write-cost.md)
 - [The size of a sweep](measurements/sweep-size.md)
 - [The tails of `parcel`](measurements/tail-latency.md)
+- [A small tenant beside each kind of flood](measurements/tenant-isolation.md)
 - [Where the time goes on the fleet](measurements/where-the-time-goes-fleet.md)
 - [Where the time goes on one machine](measurements/where-the-time-goes-one-machine.md)
 - [A zone's loss and return under load](measurements/zone-failure.md)
@@ -168,19 +176,27 @@
 - [Review of value files, rebuilds, exact snapshots and atomic batches](reviews/storage-review.md)
 - [Style review of the changes since 11d02b0](reviews/style-review.md)
 - [A trial of the sweep by scan, of small values in the log, and of full volumes](reviews/sweep-tester.md)
+- [Testers of `4d6a9338`, and of the first fixes of cluster version 5](reviews/testers-of-the-first-fixes-of-version-5.md)
 - [A tester's check of transactions](reviews/transactions-tester.md)
 - [A trial of the changes since `b6f5f55`](reviews/trial-of-cluster-version-4.md)
 - [A trial of full disks, slow disks, admission and route lookups](reviews/trial-of-full-and-slow-disks.md)
 - [A trial of the manual, and of the Python and Node.js clients](reviews/trial-of-the-manual-and-the-clients.md)
-- [Verdicts on the problems known at commit `457dfda`](reviews/verdicts.md)
+- [Verdicts on the problems known at commit `4d6a9338`](reviews/verdicts.md)
 
 ## Bugs
 
 - [A failed import's writes undid its successful repeat](bugs/abandoned-writes-undo-import.md)
 - [The data of a failed `restore --tenant` stayed on disk](bugs/aborted-restore-space.md)
+- [The admin log kept a secret, and could lose an action's parameters](bugs/admin-log-quotes-raw-bodies.md)
+- [Three changes could be reported as refused after they were applied](bugs/admin-outcome-after-earlier-attempt.md)
 - [An `admin` token could send the controller's shard operations](bugs/admin-shard-operations.md)
 - [The rate limit at the start of load, and the size of a key group](bugs/approximate-limits.md)
 - [An atomic batch counted once toward a rate limit](bugs/atomic-batch-rate-limit.md)
+- [A continuous backup offered the moments of an incomplete restore](bugs/backup-of-incomplete-restore.md)
+- [A backup used another Amazon host, and one hung mount blocked all others](bugs/backup-reaches-other-hosts.md)
+- [A catch-up of the backup ended in a gap, or never](bugs/backup-round-is-unbounded.md)
+- [A slow `backup start` reverted a concurrent `--keep`](bugs/backup-start-reverts-keep.md)
+- [Pruning and restores trusted the store's listing](bugs/backup-trusts-listings.md)
 - [Beside one slow node, a new node on a slow link received no replica](bugs/balancing-copy-restarts.md)
 - [A burst of large Go batches was mostly refused](bugs/batch-bursts-refused.md)
 - [The deficit of an atomic batch failed every backup](bugs/batch-deficit-starves-backup.md)
@@ -189,25 +205,39 @@
 - [A `write-batch` had a timestamp that no result revealed](bugs/batch-timestamp-of-no-result.md)
 - [The documented billing run could lose a day's changes](bugs/billing-run-loses-changes.md)
 - [A blocked decommission of a lost node named no cause](bugs/blocked-decommission-without-cause.md)
+- [A blocked standard error stopped the controller](bugs/blocked-log-stops-controller.md)
 - [A clock error of 3 s put timestamps an hour ahead, for ten hours](bugs/brief-clock-error-reaches-timestamps.md)
 - [A brief fault promoted a learner that had been refused](bugs/brief-fault-promotes-a-learner.md)
 - [A backup failed on a slow link with a buffer](bugs/buffered-link-fails-backup.md)
 - [Bulk commands failed although they made progress](bugs/bulk-commands-on-slow-links.md)
 - [Repeated bulk writes stalled a worker](bugs/bulk-retries-stall-the-worker.md)
+- [A counter did not expire while callers added to it](bugs/busy-key-never-expires.md)
+- [The documented replacement of the CA split the cluster](bugs/ca-replacement-splits-cluster.md)
+- [A canceled rollback kept writing, during and after its undo](bugs/canceled-rollback-keeps-writing.md)
+- [A canceled `RunTransaction` did not match `context.Canceled`](bugs/canceled-transaction-is-unavailable.md)
 - [A shrinking catalog removed a voter that its majority needed](bugs/catalog-shrinks-without-a-live-majority.md)
 - [The catalog lost a zone, or had its majority in one](bugs/catalog-zones.md)
 - [A nearly full follower exits while it catches up on small values](bugs/catch-up-compactions-exhaust-disk.md)
 - [A catch-up on a disk with little headroom entered the reserve](bugs/catch-up-enters-reserve.md)
 - [The catch-up after a disk stall exceeded `--memory`](bugs/catch-up-memory.md)
 - [A command with `--cert-dir` did not follow a replacement of the CA](bugs/cert-directory-not-reloaded.md)
+- [A session's second change of a setting was refused as late](bugs/change-returns-an-early-timestamp.md)
 - [`chaos` passed without having injected a fault](bugs/chaos-passes-without-faults.md)
+- [A lease did not expire while transactions checked it](bugs/checked-key-never-expires.md)
 - [A tenant's token could claim the role `read-all`](bugs/claimed-token-role.md)
 - [Cleaning `/dev/shm` ended every node at the next merge](bugs/cleaned-boot-memory.md)
 - [After a restart, the cleaner exhausted a full disk](bugs/cleaner-copies-recovered-log.md)
 - [The CLI could not release a snapshot with a deleted tenant's token](bugs/cli-deleted-tenant-snapshot.md)
 - [The CLI could not continue a scan of a deleted tenant](bugs/cli-page-token-after-deletion.md)
 - [A Go client keeps dialing a removed node](bugs/client-dials-a-removed-node.md)
+- [The Python and Node.js clients aborted slow transfers, and Python lost an early refusal](bugs/clients-abort-slow-transfers.md)
+- [The Python and Node.js clients took a proxy's response for a node's](bugs/clients-trust-foreign-responses.md)
+- [A clone wrote into the original's backup](bugs/clone-continues-backup.md)
+- [A committed transaction was run again, or reported as refused](bugs/committed-transaction-is-repeated.md)
 - [Cleanup compacted all keys at once, and the node ran out of space](bugs/compaction-exhausts-disk.md)
+- [A range deletion of long keys could leave a full disk full](bugs/compactions-of-long-keys-grow.md)
+- [A concurrent command lowered the retention without its confirmation](bugs/concurrent-command-lowers-retention.md)
+- [Concurrent creations of one tenant name refused each other](bugs/concurrent-creations-time-out.md)
 - [Two declarations each counted the other's node](bugs/concurrent-declarations.md)
 - [Concurrent lists took up to five times `--memory`](bugs/concurrent-lists-exceed-memory.md)
 - [No large batch completes when many Go clients compete for memory](bugs/contended-batches.md)
@@ -217,9 +247,15 @@
 - [A contested clock was accepted after it had changed by a second](bugs/contested-clock-changes.md)
 - [Forbidden control requests were decoded](bugs/control-decoding.md)
 - [A copy of a data directory took over the running node](bugs/copy-takes-over-address.md)
+- [After a failed attempt, the creation of a just deleted name never succeeded](bugs/creation-stays-stale.md)
+- [A watch wrote cursors that no request accepts](bugs/cursor-exceeds-its-limit.md)
+- [A cursor file got ahead of the output that it covers](bugs/cursor-file-passes-its-output.md)
 - [One cut link during a merge stopped the right shard](bugs/cut-link-blocks-a-merge.md)
+- [One cut link of a new node stopped all repairs](bugs/cut-link-stops-repairs.md)
 - [A node that was cut off from all peers stayed ready](bugs/cut-off-node-stays-ready.md)
 - [A damaged record of Pebble's manifest was dropped, and its table deleted](bugs/damaged-manifest.md)
+- [The dashboard stated false things during faults](bugs/dashboard-states-false-things.md)
+- [A dead node's decommission left the clock check without a majority](bugs/dead-decommission-blocks-clock.md)
 - [`cluster shards` named a dead node as the leader](bugs/dead-leader-in-shard-list.md)
 - [The decommission of a node with a stalled disk never completed](bugs/decommission-of-a-stalled-node.md)
 - [A decommission named no cause for its last minute](bugs/decommission-wait-without-cause.md)
@@ -228,26 +264,40 @@
 - [One stalled upload deferred its tenant's fast batches for minutes](bugs/deferral-renews-itself.md)
 - [A delayed `drain` undid a later `undrain`](bugs/delayed-node-mode.md)
 - [A delayed registration displaced a rejoined node](bugs/delayed-registration.md)
+- [Beside another tenant's outage, a deleted tenant was restored without its last writes](bugs/deleted-tenant-beside-an-outage.md)
 - [About 55 MiB of a deleted tenant remained beside light writes](bugs/deleted-tenant-beside-light-writes.md)
+- [A deleted tenant's keys delayed other tenants' expiries](bugs/deleted-tenant-delays-expiries.md)
+- [A deleted tenant could not be restored at its last timestamp](bugs/deleted-tenant-is-not-restorable.md)
+- [The manual overstated `deleted_tenants`](bugs/deleted-tenants-omits-short-lived.md)
+- [Deletes of absent keys passed both byte quotas](bugs/deletes-bypass-byte-quotas.md)
 - [Deletes exhausted full disks](bugs/deletes-exhaust-full-disks.md)
 - [A deposed controller gave an outdated status and shard list](bugs/deposed-controller-status.md)
+- [Two backups through two mounts of one share deleted a complete backup](bugs/directory-lock-stays-within-one-host.md)
 - [Some disk errors ended in a panic](bugs/disk-error-panics.md)
 - [A stalled disk blocked `/metrics`](bugs/disk-stall-blocks-metrics.md)
 - [In a cluster of two, one wrong clock was followed once its peer paused](bugs/disputed-clock-is-followed.md)
+- [A busy shard never promoted a distant learner](bugs/distant-learner-never-promoted.md)
+- [A drain cancelled a pending decommission](bugs/drain-cancels-decommission.md)
 - [A drifting clock kept stamping up to twice the bound](bugs/drift-in-a-tie-doubles-the-bound.md)
 - [A drift without a quorum counts as a step (open)](bugs/drift-without-a-quorum-counts-as-a-step.md)
 - [Two clocks within the bound stopped each other for 64 s](bugs/drifted-times-dispute-right-clocks.md)
+- [A drifting range can stop spreading (open)](bugs/drifting-range-stops-spreading.md)
 - [An earlier cursor omitted a delete](bugs/earlier-cursor-omits-a-delete.md)
 - [One rate-limited tenant failed every incremental backup](bugs/empty-pages-under-rate-limit.md)
 - [Empty requests took 200 times their size](bugs/empty-requests.md)
 - [An ended exact snapshot kept its space beside an ordinary snapshot](bugs/ended-hold-beside-a-snapshot.md)
 - [A node erased the last copy of a split's right half](bugs/erased-survivor.md)
+- [Beyond 1,024 watches of an idle key, resolved timestamps stood still](bugs/excess-watches-never-resolve.md)
 - [An excluded voter without its replica blocked `declare-lost`](bugs/excluded-voter-blocks-declaration.md)
 - [`export-all` exited with 0 on missing or truncated files](bugs/export-all-accepts-damaged-files.md)
 - [A failed `export-all` could not be resumed](bugs/export-all-loses-resume-state.md)
 - [An `export-all --since` that failed at its start released `--since`](bugs/export-all-releases-since.md)
+- [`export-changes` replaced a file that a consumer had read](bugs/export-changes-replaces-file.md)
+- [A changed value in an export passed its check](bugs/export-checksum-omits-values.md)
 - [`export --since` was silently wrong after a rollback](bugs/export-since-after-rollback.md)
+- [A failed import's delayed request overwrote later writes](bugs/failed-import-overwrites-later-writes.md)
 - [A failed start of the engine could panic](bugs/failed-open-panic.md)
+- [A failed repair of an export removed its manifest](bugs/failed-repair-removes-export-manifest.md)
 - [A failover aborted a throttled import](bugs/failover-aborts-throttled-import.md)
 - [A connection forgot the refusal of its first dial](bugs/first-dial-loses-backoff.md)
 - [A node that had waited alone accepted a wrong clock with its first peer](bugs/first-started-node-accepts-early.md)
@@ -260,23 +310,32 @@
 - [One tenant's forwarded batches made another's puts time out](bugs/forwarded-batch-blocks-other-tenants.md)
 - [One tenant's forwarded gets made healthy nodes refuse all tokens](bugs/forwarded-gets-delay-node-calls.md)
 - [A full disk kept a tenth of its values as garbage](bugs/full-disk-keeps-garbage.md)
+- [A full follower was removed without a replacement](bugs/full-follower-removed-without-replacement.md)
 - [A full follower that could not be removed stayed full](bugs/full-follower-that-cannot-be-removed.md)
 - [A node that was down with a full disk never freed its space](bugs/full-node-refuses-snapshots.md)
+- [Before `cluster upgrade`, a full node kept its deleted data](bugs/full-node-stays-full-before-upgrade.md)
+- [A full voter and the loss of the leader stop reads](bugs/full-voter-and-lost-leader-stop-reads.md)
+- [One tenant's reads at a future time delayed another tenant](bugs/future-reads-delay-other-tenants.md)
+- [A current get omitted an acknowledged transaction](bugs/get-moves-below-a-retry-record.md)
 - [The Go client kept buffers, and hid a cancellation](bugs/go-client-contract.md)
 - [Writes to key groups stalled after each change of leader](bugs/group-writes-stall-after-leader-change.md)
 - [A cluster grew beside a standalone node that was down](bugs/growth-beside-standalone-node.md)
 - [Adding nodes fired `DriftproofShardsUnavailable`](bugs/growth-fires-a-critical-alert.md)
+- [Growth from one node passed through two voters](bugs/growth-through-two-voters.md)
 - [One tenant's slow gRPC connections got another's small calls refused](bugs/grpc-backlog-refuses-other-tenants.md)
 - [gRPC's `WriteBatch` deleted a key for an empty value beside `delete`](bugs/grpc-empty-value-with-delete.md)
 - [A gRPC put without a value emptied its key](bugs/grpc-unset-value.md)
 - [TLS handshakes without a token starved a node](bugs/handshake-flood.md)
 - [Waiters for a handshake's turn kept new connections out](bugs/handshake-waiters-block-accept.md)
 - [TLS handshakes with a valid token starved a node](bugs/handshakes-of-one-token.md)
+- [Through HAProxy, a gRPC channel stayed on a failed node](bugs/haproxy-keeps-grpc-on-a-failed-node.md)
+- [Through HAProxy, one gRPC write applied twice](bugs/haproxy-repeats-a-grpc-write.md)
 - [An exact snapshot kept all later data of a deleted tenant](bugs/held-deleted-tenant.md)
 - [A history claimed to be complete after a restore](bugs/history-complete-after-restore.md)
 - [An overloaded shard did not move while a zone was down](bugs/hot-shard-waits-for-a-dead-member.md)
 - [Short HTTP headers took twice the memory target](bugs/http-header-lines.md)
 - [A node with a hung disk was never replaced](bugs/hung-disk-not-replaced.md)
+- [A hung read takes its whole timeout (open)](bugs/hung-read-takes-its-timeout.md)
 - [Idle health watches used up the memory for small calls](bugs/idle-health-watches.md)
 - [A rollback to disks from before an upgrade issued IDs again](bugs/ids-after-repeated-upgrade.md)
 - [`null` fields and an `Idempotency-Key` were ignored](bugs/ignored-input.md)
@@ -284,8 +343,11 @@
 - [`import` could not load a valid export with a large key group](bugs/import-of-large-key-group.md)
 - [Import accepted an export with a replaced line](bugs/import-of-replaced-line.md)
 - [`import` took a part of an export for the whole](bugs/import-of-unmarked-export.md)
+- [An import reported keys that it had skipped](bugs/import-skips-a-concurrent-write.md)
 - [A node recreated an incomplete engine or log](bugs/incomplete-storage-recreated.md)
 - [The manual's index procedure omitted parcels](bugs/index-cleanup-without-session.md)
+- [A restore failed on one transient error, or called an intact backup damaged](bugs/intact-backup-reported-as-damaged.md)
+- [An interrupted declaration took effect after a second one](bugs/interrupted-declaration-returns.md)
 - [An interrupted restore left a cluster that had to be wiped](bugs/interrupted-restore.md)
 - [A compaction's end was no valid key](bugs/invalid-compaction-bound.md)
 - [An isolated node accepted a revoked token without end](bugs/isolated-node-accepts-revoked-token.md)
@@ -294,26 +356,43 @@
 - [A key group could exceed its size limit](bugs/key-group-overshoot.md)
 - [A directory above 64 MiB locked out every Go client](bugs/large-directory.md)
 - [Large puts blocked all requests between two nodes](bugs/large-request-stream.md)
+- [A shard sent a large value to each watch many times](bugs/large-value-polled-repeatedly.md)
 - [Large values make a shard split down to one key each](bugs/large-values-split-shards.md)
 - [One large write kept calls on a silent node for 4 to 5 s](bugs/large-write-delays-failover.md)
 - [The largest batches made a small node exceed `--memory`](bugs/largest-batches-memory.md)
+- [A paused node applied a Python put twice](bugs/late-attempt-beyond-retention.md)
+- [A late decommission retired a node after `undrain`](bugs/late-decommission.md)
+- [A late range deletion deleted later puts](bugs/late-range-deletion.md)
+- [A late request rolled a tenant back again](bugs/late-rollback-runs-again.md)
+- [A late change of a retention or a limit reached the name's next tenant](bugs/late-setting-reaches-a-successor.md)
+- [A late request undid a later retention, limit or backup](bugs/late-setting-undoes-later-one.md)
 - [The latency warning started at half its threshold](bugs/latency-warning-below-threshold.md)
+- [Each change of leader discarded the copy in progress](bugs/leader-change-restarts-copy.md)
 - [Beside slow disks, a leader never hands over](bugs/leader-waits-for-a-fast-successor.md)
 - [A node that caught up lost hundreds of leaderships at once](bugs/leaderships-lost-in-catch-up.md)
 - [A learner kept a lost voter in its shard](bugs/learner-delayed-repair.md)
+- [A node deleted a snapshot that a caller had listed](bugs/listed-snapshot-is-deleted.md)
 - [A running node was declared lost](bugs/live-node-declared-lost.md)
 - [The nodes of a local cluster inherited another cluster's certificates](bugs/local-cluster-inherits-certificates.md)
 - [`DRIFTPROOF_NODE_INSECURE=true` stopped `local --secure`](bugs/local-nodes-inherit-insecure.md)
+- [Lock timeouts on one busy key got unrelated puts refused](bugs/lock-timeout-refuses-other-puts.md)
 - [A follower's log backlog exhausted its disk](bugs/log-backlog-exhausts-reserve.md)
+- [After a crash, the log's replay took 900 MiB at any `--memory`](bugs/log-replay-exceeds-memory.md)
+- [After a crash, the log's replay filled the disk](bugs/log-replay-exhausts-disk.md)
+- [Watches with long cursors took a node to three times its memory](bugs/long-cursor-exceeds-memory.md)
+- [Deleting long keys from a full disk made the node exit](bugs/long-keys-flush-exhausts-disk.md)
 - [An idle shard stayed without a leader after a lost release](bugs/lost-release-of-a-destroyed-leader.md)
 - [Lowering a long retention took effect late](bugs/lowered-retention-delay.md)
 - [Procedures of the manual failed as printed](bugs/manual-procedures.md)
 - [The tombstones of merged shards stay](bugs/merged-shard-tombstones.md)
 - [With slow flushes, merges aborted without end](bugs/merges-abort-with-slow-flushes.md)
+- [The critical metric and the history missed outages, and no alert showed a missing voter](bugs/metric-and-history-miss-outages.md)
 - [A minority of wrong clocks stamped writes an hour ahead](bugs/minority-of-wrong-clocks-verified.md)
 - [A node that had missed a decommission could not complete a majority](bugs/missed-decommission-blocks-clock.md)
 - [A member that had missed a merge blocked `declare-lost`](bugs/missed-merge-blocks-declaration.md)
+- [The consumer of a missing partition watched all keys](bugs/missing-partition-watches-all-keys.md)
 - [A node started without one of its value files](bugs/missing-value-file.md)
+- [A mistyped rollback from a URL ended a running rollback](bugs/mistyped-rollback-ends-a-running-one.md)
 - [Beside a node of `457dfda`, a rebuild still replaced shards with two live members](bugs/mixed-rebuild-omits-a-member.md)
 - [The engine's model test split an index update that is atomic](bugs/model-test-split-an-atomic-index-update.md)
 - [A `monitor` token received tenants' keys](bugs/monitor-token-keys.md)
@@ -324,9 +403,12 @@
 - [A moved node exited as an outdated copy](bugs/moved-node-exits-as-copy.md)
 - [In a cluster of two, the original of a moved node served old values](bugs/moved-original-serves-in-a-pair.md)
 - [A multi-get of more keys than the rate limit never succeeded](bugs/multi-get-above-rate-limit.md)
+- [A current multi-get and transactions across shards blocked each other](bugs/multi-get-and-transactions-block-each-other.md)
 - [A multi-get's key checks escaped the rate limit](bugs/multi-get-checks-rate-limit.md)
 - [The manual called a current read of several keys linearizable](bugs/multi-key-linearizability.md)
+- [A new node stopped filling after a restart in its zone](bugs/new-node-stops-filling.md)
 - [A restart under another user counts as a reboot (open)](bugs/new-owner-counts-as-reboot.md)
+- [nginx reported an applied put as `unavailable`](bugs/nginx-repeats-a-sent-write.md)
 - [A secured cluster without a majority fired no critical alert](bugs/no-critical-alert-without-a-majority.md)
 - [The loss of all replicas of a shard fired no critical alert](bugs/no-critical-alert-without-a-replica.md)
 - [While a zone was down, overloaded shards did not move to empty nodes](bugs/no-move-to-empty-nodes-while-a-zone-is-down.md)
@@ -337,83 +419,123 @@
 - [At the minimum of open files, one node's disk stall ended another](bugs/open-files-reserve.md)
 - [A start on a full disk neither served nor exited](bugs/open-hangs-after-disk-error.md)
 - [In a cluster of two, the original evicted a moved node that had kept its address](bugs/original-evicts-node-that-kept-its-address.md)
+- [An outage made a restore complete without its settings](bugs/outage-drops-restored-settings.md)
 - [Clients with an outdated CA kept new callers out](bugs/outdated-ca-blocks-handshakes.md)
 - [An older manifest made the Raft log delete its newest segments](bugs/outdated-log-manifest.md)
+- [Across shards, an outdated read gave `condition_failed` instead of `conflict`](bugs/outdated-read-fails-a-condition.md)
 - [A node that restarted beside an outdated token log refused every token](bugs/outdated-token-log-refuses-all.md)
+- [Two overlapping rollbacks both succeeded, and left a mixture](bugs/overlapping-rollbacks-mix.md)
 - [A relayed request could close a stream between two nodes](bugs/oversized-relay.md)
 - [A rebooted node of two waits for a `--join` address that is out of use](bugs/pair-waits-for-a-former-address.md)
+- [A part of the approvers recorded a loss, which took effect after a second one](bugs/partial-approval-records-a-loss.md)
+- [A clock error during a partition started cleanup early](bugs/partition-shortens-retention.md)
 - [A pause of the process closed its client streams](bugs/pause-closes-client-streams.md)
 - [A pause during a sync counted as a stalled disk](bugs/pause-counts-as-disk-stall.md)
 - [A paused observer process kept its node from exiting](bugs/paused-observer-blocks-exit.md)
 - [A flood evicted a peer's connection before its first call](bugs/peer-evicted-before-first-call.md)
 - [After a Raft snapshot, blob file rewrites exhausted the disk](bugs/pinned-rewrites-exhaust-disk.md)
+- [Transactions across shards escaped admission and the stored quota](bugs/prepares-escape-admission.md)
+- [A rollback printed a line before its start, and then overwrote a client's write](bugs/progress-precedes-rollback-start.md)
+- [Both proxies refused valid keys](bugs/proxies-refuse-valid-keys.md)
 - [The Python example stored another value, or dropped a condition](bugs/python-converted-arguments.md)
+- [The stored quota refused the retry of an applied bulk write](bugs/quota-refuses-applied-bulk-write.md)
 - [A range deletion gave up under a low rate limit](bugs/range-deletion-under-a-rate-limit.md)
+- [Transactions with read ranges stalled their shard](bugs/range-locks-are-compared-in-pairs.md)
 - [One tenant above its rate limit failed every backup](bugs/rate-limit-fails-bulk-commands.md)
 - [Each node admits a whole rate limit when load starts (open)](bugs/rate-limit-overshoot.md)
+- [A current read of one shard showed a transaction, and omitted an earlier put](bugs/read-of-one-shard-is-not-strict.md)
 - [`/readyz` succeeded after 10 s on a node that had met no leader](bugs/ready-without-leader.md)
 - [`/readyz` succeeded before a node had the shards that split off while it was down](bugs/ready-without-split-half.md)
 - [A rebooted node waits for a peer whose disk hangs (open)](bugs/reboot-beside-a-hung-disk.md)
+- [A rebooted node waited for a peer whose disk hung](bugs/reboot-beside-hung-disk.md)
+- [A sole voter that rebooted during the growth waited without end](bugs/reboot-during-growth.md)
 - [A reboot just after a repair began left shards waiting for the dead node](bugs/reboot-during-repair-waits.md)
 - [A rebuild created a second shard with a live shard's ID](bugs/rebuild-applies-an-uncommitted-split.md)
 - [A rebuild by address could not be repeated](bugs/rebuild-by-address-not-repeatable.md)
+- [After a rebuild, a repeat applied a surviving write again](bugs/rebuild-forgets-idempotency-keys.md)
 - [A rebuild took healthy shards for lost while their replicas moved](bugs/rebuild-of-moving-shards.md)
 - [A rebuild replaced a shard whose second live member awaited a snapshot](bugs/rebuild-omits-catching-up-member.md)
 - [The rebuild plan printed "writes after 1970-01-01"](bugs/rebuild-plan-prints-1970.md)
+- [A reconnection released the hold of earlier cursors](bugs/reconnection-releases-hold.md)
 - [A redirected atomic batch was refused by its own charge](bugs/redirected-batch-charged.md)
 - [Reflection had no memory limit](bugs/reflection-memory.md)
 - [One tenant's 401s slowed the others behind a proxy](bugs/refusal-closes-a-shared-connection.md)
 - [A session went backwards after `condition_failed`](bugs/refusal-without-timestamp.md)
+- [A change that had got `condition_failed` was applied later](bugs/refused-change-applies-later.md)
 - [A copy from before a cluster's growth served alone at a new address](bugs/refused-copy-confirms-small-cluster.md)
+- [Refused puts kept a full tenant from deleting](bugs/refused-puts-starve-deletes.md)
 - [An idle shard refused a read as below the watermark, and then answered it](bugs/refused-read-is-answered-later.md)
 - [A rebuild declared its nodes lost, and then reported a plain refusal](bugs/refused-rebuild-has-declared.md)
+- [A refused transfer blocked a drain or a decommission](bugs/refused-transfer-blocks-drain.md)
 - [Clocks that the cluster had refuted were followed after a partition](bugs/refuted-clock-in-partition.md)
 - [`tenant usage NAME --at -5m` was denied to that tenant's token](bugs/relative-usage-denied.md)
 - [The released build started the original of a moved node](bugs/released-build-starts-moved-node.md)
 - [A backup to `user@host:/backups` was written locally](bugs/remote-path-as-directory.md)
 - [A leader removed a voter that was needed beside a stalled disk](bugs/removal-beside-a-stalled-disk.md)
+- [A repair waited for a nearly full node](bugs/repair-waits-for-nearly-full-node.md)
 - [A repeat of an applied write was "not applied" after its tenant's deletion](bugs/repeat-after-deletion.md)
+- [A repeat got `below_watermark`, and the first call committed afterwards](bugs/repeat-is-refused-before-the-commit.md)
 - [A repeat with another condition reported success](bugs/repeat-with-another-condition.md)
 - [A repeated write-batch reversed the writes to one key](bugs/repeated-batch-order.md)
+- [The repeat of a failed transaction had a timestamp below its cause](bugs/repeated-failure-precedes-its-cause.md)
+- [A leader resent its backlog to a full follower without a pause](bugs/resends-to-a-full-follower.md)
 - [After a peer's restart, deletes no longer freed a full follower](bugs/reserve-floors.md)
 - [While the zone with most nodes was down, a restarted node never verified its clock](bugs/restart-in-a-minority-waits.md)
 - [A restarted node did not pass on a revocation](bugs/restarted-node-withholds-revocation.md)
+- [Restarts from one cursor exhausted a tenant's snapshots](bugs/restarts-exhaust-hold-snapshots.md)
 - [Restarts renewed a cut-off group's token table](bugs/restarts-renew-token-table.md)
+- [A restore lowered a retention that the operator had raised meanwhile](bugs/restore-overwrites-operator-settings.md)
+- [The plan of a restore grew with the backup](bugs/restore-plan-exceeds-memory.md)
 - [A restore published an empty tenant after a rebuild](bugs/restore-published-after-rebuild.md)
+- [A test expected a restore to omit a tenant whose deletion had begun](bugs/restore-test-omits-a-deleting-tenant.md)
+- [Some restores dropped unexpired keys, and others wrote expired ones](bugs/restores-misjudge-expiries.md)
 - [A resumed `export-all` hid a rollback](bugs/resumed-export-hides-rollback.md)
 - [A resumed restore undid the operator's settings](bugs/resumed-restore-resets-settings.md)
 - [A decommissioned node received the only replica of a shard](bugs/retired-node-received-replicas.md)
+- [Retry records passed both byte quotas](bugs/retry-records-bypass-byte-quotas.md)
 - [A revocation is unconfirmed just after a node's restart](bugs/revocation-misses-a-restarted-node.md)
 - [A revoked token's control reads in progress were answered](bugs/revoked-control-read.md)
 - [Clients with a revoked token kept all other callers out](bugs/revoked-fleet-blocks-handshakes.md)
 - [A revoked token ended a gRPC watch with `unavailable`](bugs/revoked-grpc-watch-is-unavailable.md)
+- [A revoked token deleted a tenant after the confirmation](bugs/revoked-token-deletes-tenant.md)
+- [A revoked token's waiting put replaced a write made after the confirmation](bugs/revoked-token-overwrites-later-write.md)
 - [Revoked tokens stayed in every node's memory](bugs/revoked-tokens-in-memory.md)
 - [After a rollback to before the second node joined, new writes were lost](bugs/rollback-before-growth-loses-later-writes.md)
+- [A rollback deleted keys that clients wrote while it ran](bugs/rollback-deletes-concurrent-writes.md)
+- [`--in-place` refused the backup that the cluster had been restored from](bugs/rollback-refuses-source-backup.md)
+- [Two rollbacks with the same start timestamp left a mixture of their backups](bugs/rollbacks-with-one-start-mix.md)
 - [A rolled-back node of two served beside a peer that had seen its later state](bugs/rolled-back-node-of-two-serves.md)
 - [The router's estimate of the time was missing, or ran ahead](bugs/router-time-estimate.md)
 - [A scan with `since` does not detect a rollback](bugs/scan-since-after-rollback.md)
+- [One tenant's scans, or a check of the replicas, failed all other scans and every revocation](bugs/scans-starve-other-tenants.md)
 - [`init --nodes` created two clusters from one `--join` list](bugs/second-init.md)
 - [The second node could miss the cluster's growth](bugs/second-node-misses-growth.md)
+- [The status counted a serving shard as unavailable](bugs/serving-shard-counts-as-unavailable.md)
+- [A restart removed the guard of a rebuild's plan](bugs/shown-plan-is-forgotten.md)
 - [A shrinking Raft snapshot exhausted the disk, and the node could not start again](bugs/shrinking-snapshot-exhausts-disk.md)
 - [A history did not say that cleanup had shortened it](bugs/silently-shortened-history.md)
 - [A tenant's large values counted for its neighbours](bugs/size-of-large-values.md)
 - [A voter without its replica blocked `declare-lost`](bugs/skipped-split-blocks-declaration.md)
 - [Restarted nodes followed a wrong clock beside a slow peer](bugs/slow-answer-confirms-boot-clock.md)
 - [A slow node made a minority of wrong clocks a majority](bugs/slow-answer-counts-for-both-clocks.md)
+- [Slow transfers and watches held the memory of other tenants](bugs/slow-callers-hold-all-memory.md)
 - [The Go client failed on a slow link](bugs/slow-client-link.md)
 - [One clock that was behind put all timestamps 2.4 s ahead](bugs/slow-clock-advances-cluster-time.md)
 - [Cleanup stopped under a very slow catalog leader](bugs/slow-controller-reports.md)
 - [Copies of large values restarted without end on a slow link](bugs/slow-copy-restarts.md)
 - [A slow disk made `declare-lost` and `rebuild` fail](bugs/slow-disk-blocked-declarations.md)
 - [Slow downloads above the memory budget abort each other](bugs/slow-downloads-abort-each-other.md)
+- [A slow follower queued the entries of all its leaders](bugs/slow-follower-queues-all-entries.md)
 - [A restarted node on a slow machine takes over a minute to regain its leaderships](bugs/slow-leader-count-balancing.md)
 - [On slow links, a node that had been away never rejoined its data shards](bugs/slow-links-keep-peer-excluded.md)
 - [A slow peer did not contest a wrong clock at a start](bugs/slow-peer-does-not-contest-boot-clock.md)
 - [Slow transfers kept others from the memory for large data](bugs/slow-transfers-fill-a-queue.md)
 - [Slow uploads above the memory budget aborted each other](bugs/slow-uploads-abort-each-other.md)
+- [A watch on a slow link, or with a slow reader, never advanced](bugs/slow-watch-never-advances.md)
 - [Small Raft snapshots exhausted a full disk's reserve](bugs/small-snapshots-exhaust-reserve.md)
 - [A common error in small steps reached the timestamps at once](bugs/small-steps-skip-holdover.md)
 - [Raft snapshots filled the disk of a node that was catching up](bugs/snapshot-consumes-reserve.md)
+- [A snapshot contained a put that began after its creation](bugs/snapshot-contains-a-later-put.md)
 - [A clock that stepped back gave a new snapshot an expiry in the past](bugs/snapshot-expiry-from-unverified-clock.md)
 - [Lists of snapshots passed at one for each round trip](bugs/snapshot-lists-wait-for-round-trips.md)
 - [A snapshot named one tenant and held another](bugs/snapshot-of-another-tenant.md)
@@ -423,11 +545,16 @@
 - [With slow syncs, a voter campaigned against the candidate that it had just supported](bugs/split-votes-with-slow-syncs.md)
 - [A shard did not split while a member was down](bugs/split-waits-for-a-member-that-is-down.md)
 - [A stale cached name refused a healthy successor](bugs/stale-name.md)
+- [A stale next cursor file skipped changes](bugs/stale-next-cursor-skips-changes.md)
 - [A current read was stale after a pause that froze the monotonic clock](bugs/stale-read-after-frozen-clock.md)
 - [A stale copy of an earlier plan refused every rebuild](bugs/stale-shown-plan.md)
 - [A leader whose disk stalled just after a follower's pause kept its shards](bugs/stalled-leader-beside-an-excluded-peer.md)
+- [A stalled node blocked its own repair](bugs/stalled-receiver-blocks-copies.md)
+- [Four stalled tenants blocked all calls of a Node.js client](bugs/stalled-tenants-block-nodejs-client.md)
+- [A stalled watch ended the other calls on its connection](bugs/stalled-watch-closes-connection.md)
 - [One stalled disk failed every backup](bugs/stalled-worker-holds-requests.md)
 - [A clock's error at its start added to a later small step](bugs/start-error-adds-to-a-step.md)
+- [A node could not start on a volume without free space, and a failed start could panic](bugs/start-on-a-full-volume.md)
 - [A restarted node with a right clock adopted an outlier's time](bugs/started-node-adopts-an-outlier.md)
 - [Starved nodes with thousands of shards do not recover from a restart](bugs/starved-restart.md)
 - [The status showed no under-replicated shard just after a node was emptied](bugs/status-after-emptied-node.md)
@@ -439,26 +566,43 @@
 - [The status of an earlier catalog leader missed a stopped node](bugs/status-of-earlier-build.md)
 - [A gRPC connection that read steadily was closed as stalled](bugs/steady-grpc-reader-closed.md)
 - [SIGTERM did not wait while another voter was down](bugs/stop-beside-a-down-voter.md)
+- [An outage of the backup's store got puts refused](bugs/store-outage-fills-quotas.md)
+- [One waiting transaction spread a stuck lock to its whole read range](bugs/stuck-lock-spreads.md)
+- [A stuck lock stops the cleanup of its whole shard (open)](bugs/stuck-lock-stops-cleanup.md)
 - [`rebuild` and `declare-lost` counted members that did not exist](bugs/survey-counted-absent-members.md)
 - [A sweep of a full disk took the space of its own compactions](bugs/sweep-without-space.md)
+- [A symbolic link led a `file://` backup out of the permitted directory](bugs/symbolic-link-leaves-backup-directory.md)
+- [The systemd unit forbade `file://` backups](bugs/systemd-unit-forbids-file-backups.md)
 - [One tenant took all control tasks](bugs/tenant-control-tasks.md)
+- [One `create_tenant` call created two tenants](bugs/tenant-creation-applies-twice.md)
+- [One tenant could fill a node's relays and directory requests](bugs/tenant-fills-relays.md)
 - [One tenant's handshakes kept peers and other tenants out](bugs/tenant-handshakes-block-peers.md)
 - [One tenant could hold all memory for large requests](bugs/tenant-holds-large-memory.md)
+- [After a burst of creations and a rollback, a tenant ID was issued again](bugs/tenant-id-is-reused-after-a-burst.md)
 - [A tenant's token released the operator's snapshots](bugs/tenant-releases-operator-snapshot.md)
 - [`restore --tenant` overwrote the operator's rate limit](bugs/tenant-restore-overwrites-limit.md)
 - [Waits for a tenant's share aborted slow uploads](bugs/tenant-share-aborts-uploads.md)
 - [A timeout's message gave the duration of the last request](bugs/timeout-names-the-last-request.md)
 - [A timeout reset the backoff of refused clients](bugs/timeout-resets-refused-backoff.md)
 - [A tenant's token could learn that another tenant had its name](bugs/token-detects-predecessor.md)
+- [After a rollback of all disks, a token's old ID revoked another token](bugs/token-id-is-reused.md)
 - [`token create` ignored `--tenant-id 0`](bugs/token-ignores-tenant-id-zero.md)
 - [An error could print a token](bugs/token-in-error.md)
 - [The error for an unknown HTTP path quoted a token](bugs/token-in-unknown-path.md)
 - [A tenant's token could not read just below `deleted_at` through the Go client](bugs/token-read-below-deleted-at.md)
+- [A transaction across shards counted twice in its key group](bugs/transaction-counts-twice-in-its-group.md)
+- [A transaction across shards gave up after 2.5 s, whatever its timeout](bugs/transaction-ignores-its-timeout.md)
+- [A transaction's read of its own write had no expiry](bugs/transaction-read-drops-expiry.md)
+- [A transaction could get the timestamp of another write of its shard](bugs/transaction-shares-a-timestamp.md)
+- [Transactions across shards filled a follower until it exited](bugs/transactions-pass-disk-floors.md)
 - [An error could quote a transformed token](bugs/transformed-token-in-error.md)
 - [Transient failures got codes that blame the request](bugs/transient-failure-codes.md)
 - [A truncated manifest made Pebble delete its newest tables](bugs/truncated-manifest.md)
+- [A TTL grows by the lead of the timestamps (open)](bugs/ttl-grows-by-the-lead.md)
 - [A cluster of two nodes stayed down after a reboot, once a founder had been replaced](bugs/two-nodes-count-retired-founder.md)
 - [Calls without a token held unbounded memory](bugs/unauthenticated-grpc-calls.md)
+- [Large puts to an unavailable shard got their tenant's other large puts refused](bugs/unavailable-shard-holds-tenant-memory.md)
+- [One unavailable shard stopped the backup of all tenants](bugs/unavailable-shard-stops-backup.md)
 - [A node accepted scan bounds of any length, and kept them](bugs/unbounded-scan-key.md)
 - [`token revoke` exited with 0 while a node still accepted the token](bugs/unconfirmed-revocation-succeeds.md)
 - [A timed-out `decommission` advised `undrain` for a retired node](bugs/undrain-advised-for-retired-node.md)
@@ -466,18 +610,26 @@
 - [Two floods do not get equal throughput](bugs/unequal-floods.md)
 - [An `admin` token could write to a tenant ID that had not been issued](bugs/unissued-tenant-id.md)
 - [A node without its volume took the only replicas of another node](bugs/unmounted-node-took-sole-voters.md)
+- [A client that read no gRPC errors took unbounded memory](bugs/unread-grpc-errors-exceed-memory.md)
 - [An unreadable parent directory failed every backup](bugs/unreadable-parent-fails-backup.md)
 - [A rebuild replaced shards, and said that every shard had a majority](bugs/unreported-rebuild.md)
 - [A flush beside a compaction, and a leader's own puts, exhausted the disk](bugs/unreserved-flushes-and-puts-exhaust-disk.md)
 - [Small gRPC responses took unbounded memory on a slow link](bugs/unsent-grpc-responses.md)
 - [More input that an unset variable leaves was accepted](bugs/unset-variables.md)
 - [An idle shard without a split key was rescanned every second](bugs/unsplittable-shard-is-rescanned.md)
+- [After an upgrade, the backup took its own manifest for a clone's](bugs/upgrade-round-is-another-history.md)
 - [The upgrade test raced with a refused node's exit](bugs/upgrade-test-races-with-exit.md)
 - [A backup to a URL succeeded into a local directory](bugs/url-as-directory.md)
+- [`--verify-only` passed while half of the window was unrestorable](bugs/verification-skips-older-generations.md)
 - [`verify` accepted catalog timestamps that were far ahead](bugs/verify-ignores-catalog-timestamps.md)
+- [`--verify-only` skipped the objects beyond the window of all keys](bugs/verify-skips-partial-manifests.md)
 - [Two volumes that return at once hide the replicas of a shard (open)](bugs/volumes-hide-replicas.md)
 - [One tenant's waiting gRPC puts used up the small share](bugs/waiting-puts-use-up-the-small-share.md)
 - [A revoked token read and wrote through requests that waited](bugs/waiting-request-outlives-token.md)
 - [Watches stalled under a rate limit, lost a hold, ignored a restore and blocked writes](bugs/watch-first-users.md)
+- [A stream stayed on the side of a partition that lacked its shard](bugs/watch-stays-beyond-its-shards.md)
+- [A stream stayed in a minority partition](bugs/watch-stays-in-minority-partition.md)
+- [A stream stayed on a node that was cut off](bugs/watch-stays-on-isolated-node.md)
 - [The window of fair queueing refused the largest tenant on idle cores](bugs/window-refuses-large-tenant.md)
 - [Two wrong clocks were reported as overload](bugs/wrong-clocks-reported-as-overload.md)
+- [The last node of a replaced zone could not be decommissioned](bugs/zone-cannot-be-replaced.md)

@@ -190,12 +190,15 @@ func TestPrunedReplicaAnswersNothingUntilItHasASnapshot(t *testing.T) {
 		client, tenant, written, restoreFreeSpace := pruneFollower(c)
 		pruned := c.Nodes[2]
 		descriptor, _ := c.Locate(tenant.ID, "key")
-		var code wire.Code
-		pruned.instance.components.Store.Submit([]*wire.Request{{
-			Operation: wire.Operation_OPERATION_CHECKSUM, ShardId: descriptor.ShardId, TenantId: uint64(tenant.ID), At: uint64(written), TimeoutMs: 1000,
-		}}, func(response *wire.Response) { code = response.Code })
-		c.Sleep(time.Second)
-		require.Equal(c, wire.Code_CODE_REDIRECT, code)
+		requireRedirect := func() {
+			var code wire.Code
+			pruned.instance.components.Store.Submit([]*wire.Request{{
+				Operation: wire.Operation_OPERATION_CHECKSUM, ShardId: descriptor.ShardId, TenantId: uint64(tenant.ID), At: uint64(written), TimeoutMs: 1000,
+			}}, func(response *wire.Response) { code = response.Code })
+			c.Sleep(time.Second)
+			require.Equal(c, wire.Code_CODE_REDIRECT, code)
+		}
+		requireRedirect()
 
 		pruned.SetDiskFull(true)
 		restoreFreeSpace()
@@ -203,6 +206,7 @@ func TestPrunedReplicaAnswersNothingUntilItHasASnapshot(t *testing.T) {
 		pruned.Start()
 		c.Sleep(5 * time.Second)
 		require.Equal(c, 1, countPrunedReplicas(pruned))
+		requireRedirect()
 
 		pruned.SetDiskFull(false)
 		require.True(c, isTrueWithin(c, 3*time.Second, func() bool { return countStoredVersions(pruned, tenant, "missed") == 1 }))

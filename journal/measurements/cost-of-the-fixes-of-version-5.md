@@ -1,0 +1,35 @@
+# What the first fixes of cluster version 5 cost
+
+Each series alternated with `4d6a9338` on a 32-core EPYC virtual machine that ran nothing else. "Wait" is the time for which its CPUs waited for the host's, during one run.
+
+## `bench/run.sh kv --only-driftproof --rounds 1 --concurrency 1024`
+
+| Series | `4d6a9338`, thousands a second | With the fixes | Wait |
+| --- | --- | --- | --- |
+| `e8970b1d` | 275, 318, 327 | 290, 283, 276 | 0.3 to 2.4 s |
+| `29803bd0`, with `--profile` | 303, 355, 331, 377 | 256, 357, 335, 370 | 0.3 to 0.5 s |
+
+The first series suggested a loss of 11%, so I read the changes of the request path, and repeated it with profiles. The second series has equal medians. Over both, the median is 327 against 290, and the ranges overlap almost entirely, so a loss of up to a tenth is neither shown nor excluded.
+One difference is in all four profiles: `Read.Execute` took 0.54 to 1.06 s of about 27 s, against 0.33 to 0.62 s, and compactions took less. The new [block boundaries](../bugs/compactions-of-long-keys-grow.md) are the suspect. That was not isolated.
+
+## `parcel` at 12,000 a second for each core, at `83900c37`
+
+The command is that of the [manual's table](../../docs/performance.md#at-default-settings). Every run served the rate.
+
+| | `4d6a9338` | With the fixes |
+| --- | --- | --- |
+| CPU for each operation, µs | 60.6, 53.3, 55.3 | 56.6, 60.9, 54.9 |
+| Current read p99, ms | 11.7, 9.0, 8.0 | 9.7, 10.1, 8.1 |
+| Write p99, ms | 18.7, 44.0, 12.4 | 15.9, 16.4, 16.6 |
+| Runs within the limits | 1 of 3 | 2 of 3 |
+| Wait, with the next benchmark, s | 49, 13, 7 | 26, 47, 4 |
+
+The host was contended. In the quietest pair, the last, the two builds are equal in CPU time and read latency.
+
+## `bench/run.sh transactions --cases latency,debits`, in the same runs
+
+| | `4d6a9338` | With the fixes |
+| --- | --- | --- |
+| Latency of two shards over that of a put | 2.19, 2.14, 2.10 | 2.16, 2.22, 2.14 |
+| Debits of one balance, a second | 16,547, 16,936, 18,623 | 16,574, 16,904, 17,697 |
+| The same across shards | 1,909, 1,927, 1,814 | 2,004, 1,833, 1,865 |
