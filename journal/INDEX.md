@@ -529,6 +529,7 @@
 - [A restarted node on a slow machine takes over a minute to regain its leaderships](bugs/slow-leader-count-balancing.md)
 - [On slow links, a node that had been away never rejoined its data shards](bugs/slow-links-keep-peer-excluded.md)
 - [A slow peer did not contest a wrong clock at a start](bugs/slow-peer-does-not-contest-boot-clock.md)
+- [A slow store delayed a rollback's start beyond its request](bugs/slow-store-delays-a-rollbacks-start.md)
 - [Slow transfers kept others from the memory for large data](bugs/slow-transfers-fill-a-queue.md)
 - [Slow uploads above the memory budget aborted each other](bugs/slow-uploads-abort-each-other.md)
 - [A watch on a slow link, or with a slow reader, never advanced](bugs/slow-watch-never-advances.md)

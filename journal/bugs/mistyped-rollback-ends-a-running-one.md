@@ -9,6 +9,6 @@ Planning the whole restore first was only reasoned about: it reads up to a day o
 
 **Test.** `TestRefusedRollbackDoesNotEndARunningOne`.
 
-**Cost.** The request waits for a few reads of the store, and is `outcome_unknown` while that is unavailable.
+**Cost.** The request waits for a few reads of the store, [for at most 2 s](slow-store-delays-a-rollbacks-start.md).
 
-**Left.** A refusal that needs the plan or the data still follows the fence: a timestamp between two windows, one at which the backup lacks that tenant ID, or a damaged object.
+**Left.** A refusal that needs the plan or the data still follows the fence: a timestamp between two windows, one at which the backup lacks that tenant ID, or a damaged object. So does every refusal if the store takes over 2 s.

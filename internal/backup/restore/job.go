@@ -23,6 +23,8 @@ const (
 	saveInterval   = 500 * time.Millisecond
 	// The timeout of a read in the planning doubles up to maxReadTimeout, because a manifest can be much larger than a section.
 	maxReadTimeout = 2 * time.Minute
+	// rollbackCheckTimeout leaves most of a request's default timeout to the rollback's start.
+	rollbackCheckTimeout = 2 * time.Second
 )
 
 var errCanceled = errors.New("the restore was canceled")
@@ -88,37 +90,55 @@ func (n Node) RunJob(ctx context.Context, job *wire.RestoreJob, store JobStore, 
 
 func (n Node) restoreFromURL(ctx context.Context, run *Run) error {
 	options := run.config.Options
-	describeArchiveError := func(err error) error {
-		return run.describeRefusal(fmt.Errorf("%s: %w", options.Url, classifyArchiveError(err)))
-	}
-	opened, err := n.openArchive(ctx, run)
-	if err != nil {
-		return describeArchiveError(err)
-	}
-	// The start ends the tenant's other rollbacks, so it follows the quick checks. Its request cannot wait for the whole plan.
 	if options.IsRollback() && run.GetProgress().StartedAt == 0 {
-		clusterID, err := opened.ReadClusterID(ctx, hlc.Timestamp(options.At))
-		if err != nil {
-			return describeArchiveError(err)
+		if err := n.checkRollbackSource(ctx, run); err != nil {
+			return err
 		}
-		if _, err = run.findRollbackTarget(ctx); err == nil {
-			err = run.checkSourceCluster(ctx, &Source{Plan: archive.Plan{ClusterID: clusterID}})
-		}
-		if err == nil {
-			err = run.beginRollback(ctx)
-		}
-		if err != nil {
+		if err := run.beginRollback(ctx); err != nil {
 			return run.describeRefusal(err)
 		}
 	}
+	opened, err := n.openArchive(ctx, run)
+	if err != nil {
+		return run.describeArchiveError(err)
+	}
 	source, err := n.selectSource(ctx, opened, options, hlc.Timestamp(cmp.Or(run.GetProgress().At, options.At)))
 	if err != nil {
-		return describeArchiveError(err)
+		return run.describeArchiveError(err)
 	}
 	if options.VerifyOnly && options.At == 0 {
 		source.Verify = func(ctx context.Context) error { return run.verifyGenerations(ctx, opened) }
 	}
 	return run.Restore(ctx, source)
+}
+
+// checkRollbackSource refuses what the newest manifest rules out, because the start ends the tenant's other rollbacks.
+// It leaves a slow store to the checks after the start, since the request waits for that start.
+func (n Node) checkRollbackSource(ctx context.Context, run *Run) error {
+	readCtx, cancel := n.Runtime.WithTimeout(ctx, rollbackCheckTimeout)
+	defer cancel()
+	var clusterID string
+	opened, err := n.openArchive(readCtx, run)
+	if err == nil {
+		clusterID, err = opened.ReadClusterID(readCtx, hlc.Timestamp(run.config.Options.At))
+	}
+	if err != nil && readCtx.Err() != nil {
+		return ctx.Err()
+	}
+	if err != nil {
+		return run.describeArchiveError(err)
+	}
+	if _, err = run.findRollbackTarget(ctx); err == nil {
+		err = run.checkSourceCluster(ctx, &Source{Plan: archive.Plan{ClusterID: clusterID}})
+	}
+	if err != nil {
+		return run.describeRefusal(err)
+	}
+	return nil
+}
+
+func (r *Run) describeArchiveError(err error) error {
+	return r.describeRefusal(fmt.Errorf("%s: %w", r.config.Options.Url, classifyArchiveError(err)))
 }
 
 // selectSource takes an at of 0 for the newest restorable timestamp that has the selected tenant, if there is one.

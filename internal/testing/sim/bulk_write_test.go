@@ -12,6 +12,7 @@ import (
 	"github.com/driftproof/driftproof/internal/kvclient"
 	"github.com/driftproof/driftproof/internal/kvclient/router"
 	"github.com/driftproof/driftproof/internal/testing/history"
+	"github.com/driftproof/driftproof/internal/testing/knownissue"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -199,6 +200,26 @@ func TestRunningImportReplacesAConcurrentWrite(t *testing.T) {
 		}
 		require.Zero(c, client.session.PinTenant(tenant).WriteBulk(ctx, writes))
 		require.Equal(c, expected, other.listContent(tenant), "an import reported a write that it had skipped")
+		client.deleteUnrecordedTenant(tenant)
+	})
+}
+
+func TestImportCompletesBesideAKeyThatIsWrittenInEveryRoundTrip(t *testing.T) {
+	runScenario(t, Config{Retention: time.Minute}, func(c *Cluster) {
+		client, other := c.NewClient(), c.NewClient()
+		tenant, ctx, key := client.MustCreateTenant("a"), context.Background(), []byte("busy")
+		client.InterceptResponse = func(request *wire.Request, _ *wire.Response) bool {
+			if request.DescribesLeader {
+				c.Sleep(5 * time.Millisecond)
+				other.session.Observe(c.Now().Add(100 * time.Millisecond).Timestamp())
+				_, err := other.session.PinTenant(tenant).Write(ctx, kvclient.Write{Key: key})
+				require.NoError(c, err)
+			}
+			return true
+		}
+		failures := client.session.PinTenant(tenant).WriteBulk(ctx, []kvclient.Write{{Key: key, IsImported: true}})
+		require.Zero(knownissue.ExpectFailure(t), failures)
+		client.InterceptResponse = nil
 		client.deleteUnrecordedTenant(tenant)
 	})
 }

@@ -274,6 +274,25 @@ func TestRefusedRollbackDoesNotEndARunningOne(t *testing.T) {
 	}
 }
 
+func TestRollbackStartsWithinItsRequestWhileTheStoreHangs(t *testing.T) {
+	runScenario(t, Config{Retention: time.Minute}, func(c *Cluster) {
+		client, expected, put := startRollbackScenario(c)
+		recoveryTime := c.now + 3*wire.DefaultTimeout
+		c.ObjectStore.Intercept = func(call StoreCall) error {
+			if err := call.Sleep(max(0, recoveryTime-c.now)); err != nil {
+				return err
+			}
+			return call.Execute()
+		}
+		id := client.StartRestore(kvclient.RestoreOptions{Tenant: "acme", IsInPlace: true})
+		require.Greater(c, recoveryTime-c.now, 2*wire.DefaultTimeout, "the request waited for the store")
+		put("00001")
+		require.NoError(c, client.WaitForRestore(id, nil).Err)
+		expected[1].Digest = history.ComputeDigest([]byte("client"))
+		client.requireRestoredContent(expected)
+	})
+}
+
 func TestRollbackKeepsAWriteThatFollowsItsStartOnASlowClock(t *testing.T) {
 	runScenario(t, Config{}, func(c *Cluster) {
 		client, expected, put := startRollbackScenario(c)
