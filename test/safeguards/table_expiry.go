@@ -13,6 +13,10 @@ var expirySafeguards = []safeguard{
 		edits: []edit{replace(" || l.evaluator.findFence(tenant) != nil", ""), replace("r.fences[expiry.Key.Tenant()] != nil || ", "")},
 	},
 	{
+		name: "E1-pending-fence", guard: inSimulation("TestExpirySkipsATenantWhoseFenceIsPending"), expected: `follows the fence of tenant`,
+		edits: []edit{{"E1-fenced-tenant", " || l.evaluator.findFence(tenant) != nil", ""}},
+	},
+	{
 		name: "E1-disk-space", guard: inSimulation("TestExpiriesWaitForSpaceOnExhaustedDisks"), expected: `an expiry was written to exhausted disks`,
 		edits: []edit{replace("r.delayWrite(call, spaceCode)", "false")},
 	},

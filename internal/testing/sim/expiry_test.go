@@ -130,6 +130,23 @@ func TestExpirySkipsADeletedTenant(t *testing.T) {
 	})
 }
 
+// Slow syncs keep the fence uncommitted while keys of its tenant expire.
+func TestExpirySkipsATenantWhoseFenceIsPending(t *testing.T) {
+	runScenario(t, Config{Retention: 10 * time.Second}, func(c *Cluster) {
+		client, deleted, _ := createTenantWithKey(c)
+		for index := range 100 {
+			putWithTTL(client, deleted, fmt.Sprint("key-", index), time.Second+time.Duration(index)*30*time.Millisecond)
+		}
+		c.Sleep(time.Second)
+		for _, node := range c.Nodes {
+			node.SyncDelay = 150 * time.Millisecond
+		}
+		require.True(c, client.DeleteTenant(deleted).IsServed())
+		c.Sleep(3 * time.Second)
+		c.Heal()
+	})
+}
+
 func TestExpiriesContinueAcrossChangesOfTheirShard(t *testing.T) {
 	const ttl = 8 * time.Second
 	for name, change := range map[string]func(*Client, kvclient.TenantInfo){

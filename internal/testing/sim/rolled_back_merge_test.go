@@ -36,9 +36,10 @@ func TestRolledBackNodeDoesNotAbsorbAShardWhoseFreezeItLost(t *testing.T) {
 	})
 }
 
-// The log is current, so no recovery precedes its replay. The left shard replays the merge before the right one its last write.
+// The log is current, so no recovery precedes its replay. The left shard replays the merge before the right one its last write
+// in about a third of the schedules.
 func TestOlderEngineDoesNotAbsorbAShardWhoseFreezeItLost(t *testing.T) {
-	runScenario(t, untruncatedConfig, func(c *Cluster) {
+	runScenarioWithSeeds(t, getSeedCount(20, 1), untruncatedConfig, func(c *Cluster) {
 		f := newMergeFixture(c)
 		restored := f.lagging
 		restored.FlushEngine()
