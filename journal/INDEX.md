@@ -433,6 +433,8 @@
 - [A pause during a sync counted as a stalled disk](bugs/pause-counts-as-disk-stall.md)
 - [A paused observer process kept its node from exiting](bugs/paused-observer-blocks-exit.md)
 - [A flood evicted a peer's connection before its first call](bugs/peer-evicted-before-first-call.md)
+- [A pending declaration blocks the declaration of its last approver (open)](bugs/pending-declaration-blocks-another.md)
+- [A pending declaration retires a node that has returned (partly open)](bugs/pending-declaration-retires-a-returned-node.md)
 - [After a Raft snapshot, blob file rewrites exhausted the disk](bugs/pinned-rewrites-exhaust-disk.md)
 - [Transactions across shards escaped admission and the stored quota](bugs/prepares-escape-admission.md)
 - [A rollback printed a line before its start, and then overwrote a client's write](bugs/progress-precedes-rollback-start.md)

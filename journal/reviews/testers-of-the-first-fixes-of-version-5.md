@@ -13,11 +13,13 @@ Each tester was an independent model with one narrow part, for 20 to 45 minutes,
 | Fixes | Admission and watches | Six, of which one was a regression | 229,056 writes; 180 of 180 damaged exports were refused |
 | Fixes | Full disks and membership | Three: an incomplete fix of two declarations, a regression before the upgrade, and a limit | 420,218 writes under 206 faults, with 35 prunings |
 | Fixes | Status, slow disks, and the fixes of the finds above | Two regressions: an import that fails beside a busy key, which is open, and a rollback that started after its request | The recorded histories under 89 faults; 1,705 puts under stalled disks; 60,000 gRPC puts in bursts |
+| Fixes | The approvals of a loss, and pruning before the upgrade, for 13 minutes | Two regressions of the approvals, of which one is open and one partly fixed | 4,847 writes beside a full voter that was killed three times |
 
-The testers of the fixes found 26 bugs in about two hours of fixes, so a fix that no tester has tried should not be trusted.
-No tester has tried the last changes to pruning and to the approvals of a loss.
+The testers of the fixes found 28 bugs in about two hours of fixes, so a fix that no tester has tried should not be trusted.
+No tester has tried the refusal of an approval after a restart.
 
 **Leads.** Three simultaneous rollbacks of a tenant all failed in 77 of 161 rounds, and no success had wrong data. A watch's hold of 20 s expires during a longer outage of a shard; nobody tried that with a short retention.
+At cluster version 4, a snapshot that does not shrink may take a full node below the floor for deletes: its free space fell from 33 to 22 MiB of 192.
 
 **Unresolved.** In one run of 166,094 writes, an atomic batch with an idempotency key applied again 11.8 s after its first call. The run varied the retention between 4 and 12 s, so that probably was a repeat after the retention. The record was deleted before anyone could confirm it.
 
@@ -37,5 +39,7 @@ A model that had not written a change compared it with `4d6a9338`, by reading. T
 | `TestDriftingRangeSpreadsWithinTenSeconds` | Weaker: it requires the mean of 20 seeds | The limit for each seed is marked as a known issue. It failed in 8 of 24 seeds on `4d6a9338` too |
 | The safeguard `E1-fenced-tenant` | Weaker: it removes two checks together | `E1-pending-fence` removes the first alone, and a new test catches that |
 | `TestFailedOpenStartsNoCompaction` | Narrower: it no longer counts the operations on tables | Kept. It still fails without its fix |
+| `TestWatchEndsOnANodeThatIsCutOff` | Slightly weaker: one shard keeps answering on that node | Kept, because a node that reaches no shard now ends the watch by another rule |
+| `TestRevocationSurvivesRestartBesideOutdatedCatalogReplica` | It allows `unavailable` for a while, and any success still fails it | Kept |
 
 `TestOlderEngineDoesNotAbsorbAShardWhoseFreezeItLost` stopped catching the removal of its safeguard, because only 9 of 24 schedules replay the shards in the harmful order. It now runs 20 seeds, which include the former three.

@@ -27,6 +27,8 @@ type declarationTable struct {
 type reservation struct {
 	declaration *wire.Declaration
 	expiresAt   time.Time
+	// isRestored means that the checks predate this process by an unknown time, in which the named nodes may have returned.
+	isRestored bool
 }
 
 // update applies the reservation and the release of request, and returns the reserved declarations.
@@ -40,7 +42,10 @@ func (t *declarationTable) update(request *wire.InspectionRequest, now time.Time
 		switch index := slices.IndexFunc(t.reservations, func(other reservation) bool { return other.declaration.Id == requested.Id }); {
 		case index < 0 && !isApproved(requested):
 			t.reservations = append(t.reservations, reservation{declaration: requested, expiresAt: now.Add(reservationLifetime)})
-		case index >= 0 && isApproved(requested) && !isApproved(t.reservations[index].declaration):
+		case index < 0 || !isApproved(requested) || isApproved(t.reservations[index].declaration):
+		case t.reservations[index].isRestored: // As after an expiry, this ends the declaration.
+			t.reservations = slices.Delete(t.reservations, index, index+1)
+		default:
 			t.reservations[index].declaration = requested
 		}
 	}
@@ -56,7 +61,7 @@ func (t *declarationTable) restore(stored []*wire.Declaration, self uint64, now 
 		if declaration = declaration.CloneVT(); declaration.RebuildingNodeId == self {
 			declaration.RebuildingNodeId = 0 // The rebuild has ended with that process.
 		}
-		t.reservations = append(t.reservations, reservation{declaration: declaration, expiresAt: now.Add(reservationLifetime)})
+		t.reservations = append(t.reservations, reservation{declaration: declaration, expiresAt: now.Add(reservationLifetime), isRestored: true})
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftproof/driftproof/internal/testing/knownissue"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -112,4 +113,65 @@ func TestPartialApprovalDoesNotOutlastASecondDeclaration(t *testing.T) {
 			})
 		})
 	}
+}
+
+// cutOffApprover has the second node declare the first one lost, and cuts the third off before its approval.
+// It then starts the first node again, which keeps its ID.
+func cutOffApprover(c *Cluster) (named, approver *Node) {
+	named, approver = c.Nodes[0], c.Nodes[2]
+	named.Kill()
+	named.lostID, named.mayKeepID = named.id, true
+	c.Sleep(time.Second)
+	c.observeNodeCall = func(_, _ *Node, request *wire.Request) {
+		inspection := &wire.InspectionRequest{}
+		if request.Operation == wire.Operation_OPERATION_INSPECT_NODE && inspection.UnmarshalVT(request.Value) == nil &&
+			len(inspection.Reservation.GetApproverIds()) > 0 {
+			c.Partition(approver)
+			c.observeNodeCall = nil
+		}
+	}
+	startDeclaration(c.Nodes[1], named)
+	c.WaitUntil("the third round begins", func() bool { return c.observeNodeCall == nil })
+	named.Start()
+	c.Sleep(20 * time.Second)
+	require.Equal(c, named.lostID, named.id)
+	return named, approver
+}
+
+func TestRestartedApproverRetiresNoReturnedNode(t *testing.T) {
+	runScenario(t, Config{NodeCount: 5, RepairDelay: time.Hour}, func(c *Cluster) {
+		named, approver := cutOffApprover(c)
+		originalID := named.id
+		approver.Kill()
+		c.HealNetwork()
+		approver.Start()
+		c.Sleep(30 * time.Second)
+		require.Equal(c, originalID, named.id)
+	})
+}
+
+func TestLateApprovalRetiresNoReturnedNode(t *testing.T) {
+	runScenarioWithSeeds(t, 1, Config{NodeCount: 5, RepairDelay: time.Hour}, func(c *Cluster) {
+		named, _ := cutOffApprover(c)
+		originalID := named.id
+		c.HealNetwork()
+		c.Sleep(30 * time.Second)
+		require.Equal(knownissue.ExpectFailure(t), originalID, named.id)
+	})
+}
+
+func TestApproverCanBeDeclaredLostAfterTheNamedNodeHasReturned(t *testing.T) {
+	runScenarioWithSeeds(t, 1, Config{NodeCount: 3, RepairDelay: time.Hour}, func(c *Cluster) {
+		_, approver := cutOffApprover(c)
+		originalID := approver.id
+		approver.Kill()
+		approver.lostID, approver.mayKeepID = approver.id, true
+		c.HealNetwork()
+		c.Sleep(90 * time.Second)
+		startDeclaration(c.Nodes[1], approver)
+		c.Sleep(30 * time.Second)
+		approver.Start()
+		c.Sleep(30 * time.Second)
+		require.NotEqual(knownissue.ExpectFailure(t), originalID, approver.id)
+	})
 }
