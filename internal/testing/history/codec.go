@@ -2,6 +2,7 @@ package history
 
 import (
 	"encoding/binary"
+	"errors"
 	"hash/crc32"
 
 	"github.com/driftproof/driftproof/internal/base/hlc"
@@ -32,8 +33,27 @@ type codec struct {
 	version    byte
 	// isMalformed is set by the first decoding error. Later fields decode as zero.
 	isMalformed bool
-	// interned makes equal decoded strings share their bytes.
-	interned map[string]string
+}
+
+// AppendRecord encodes r for another process of the same build.
+func AppendRecord(data []byte, r *Record) []byte {
+	encoder := codec{data: data, version: formatVersion}
+	encoder.codeRecord(r)
+	return encoder.data
+}
+
+// DecodeRecord returns the first record of AppendRecord in data, and the data that follows it.
+func DecodeRecord(data []byte) (r Record, rest []byte, err error) {
+	decoder := codec{data: data, isDecoding: true, version: formatVersion}
+	err = decoder.decodeRecord(&r)
+	return r, decoder.data, err
+}
+
+func (c *codec) decodeRecord(r *Record) error {
+	if c.codeRecord(r); c.isMalformed || !r.Kind.IsValid() {
+		return errors.New("a record is malformed")
+	}
+	return nil
 }
 
 func (c *codec) codeRecord(r *Record) {
@@ -212,11 +232,6 @@ func (c *codec) codeString(value *string) {
 	case length > uint64(len(c.data)):
 		c.fail()
 	case length > 0:
-		text, isInterned := c.interned[string(c.data[:length])]
-		if !isInterned {
-			text = string(c.data[:length])
-			c.interned[text] = text
-		}
-		*value, c.data = text, c.data[length:]
+		*value, c.data = string(c.data[:length]), c.data[length:]
 	}
 }

@@ -11,12 +11,17 @@ import (
 	"os"
 	"runtime"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 )
 
-// slabRecords is the number of records in one allocation.
-const slabRecords = 4096
+const (
+	// slabRecords is the number of records in one allocation.
+	slabRecords = 256
+	// blocksPerCore blocks are decoded at a time for each core.
+	blocksPerCore = 8
+)
 
 // Load reads and merges history files. It keeps every record that it can read, and lists each
 // unreadable, truncated, repeated or missing file in Defects.
@@ -82,23 +87,17 @@ func (h *History) readFile(path string) error {
 	}
 	h.Headers = []Header{reader.Header}
 
-	pending := map[CallID]*Record{}
-	var slab []Record
-	err = reader.VisitEntries(func(id CallID, record Record) {
-		if begun := pending[id]; begun != nil {
-			*begun = record
-			delete(pending, id)
+	pendingIndexes := map[CallID]int{}
+	err = reader.visitRecords(func(id CallID, record *Record) {
+		if index, isPending := pendingIndexes[id]; isPending {
+			h.Records[index] = record
+			delete(pendingIndexes, id)
 			return
 		}
-		if len(slab) == 0 {
-			slab = make([]Record, slabRecords)
-		}
-		slab[0] = record
-		h.Records = append(h.Records, &slab[0])
 		if id != 0 {
-			pending[id] = &slab[0]
+			pendingIndexes[id] = len(h.Records)
 		}
-		slab = slab[1:]
+		h.Records = append(h.Records, record)
 	})
 	if err != nil {
 		return fmt.Errorf("after %d records: %w", len(h.Records), err)
@@ -106,7 +105,7 @@ func (h *History) readFile(path string) error {
 	return nil
 }
 
-// Reader decodes one history file sequentially.
+// Reader decodes one history file.
 type Reader struct {
 	Header Header
 	blocks blockReader
@@ -122,37 +121,75 @@ func NewReader(input io.Reader) (_ *Reader, err error) {
 }
 
 // VisitEntries calls visit for each Writer.Begin and Writer.Finish in order, up to the end marker.
-func (r *Reader) VisitEntries(visit func(CallID, Record)) (err error) {
-	decoder := codec{
-		origin:     r.Header.Origin,
-		base:       r.Header.Origin.Timestamp(),
-		isDecoding: true,
-		version:    r.blocks.version,
-		interned:   map[string]string{},
-	}
+func (r *Reader) VisitEntries(visit func(CallID, Record)) error {
+	return r.visitRecords(func(id CallID, record *Record) { visit(id, *record) })
+}
+
+type entry struct {
+	id     CallID
+	record *Record
+}
+
+// decodedBlock holds the entries that precede err.
+type decodedBlock struct {
+	payload []byte
+	entries []entry
+	err     error
+}
+
+// visitRecords is VisitEntries with records that visit may keep. It decodes blocks in parallel.
+func (r *Reader) visitRecords(visit func(CallID, *Record)) error {
+	blocks := make([]decodedBlock, blocksPerCore*runtime.GOMAXPROCS(0))
 	for {
-		if decoder.data, err = r.blocks.readBlock(); err != nil {
-			return err
-		}
-		if len(decoder.data) == 0 {
-			return r.blocks.expectEnd()
-		}
-		for len(decoder.data) > 0 {
-			var id CallID
-			record := Record{Process: uint16(r.Header.ProcessIndex)}
-			codeInteger(&decoder, &id)
-			decoder.codeRecord(&record)
-			if decoder.isMalformed || !record.Kind.IsValid() {
-				return errors.New("a record is malformed")
+		var decoders sync.WaitGroup
+		for index := range blocks {
+			block := &blocks[index]
+			block.entries = block.entries[:0]
+			if block.payload, block.err = r.blocks.readBlock(block.payload); len(block.payload) == 0 {
+				break
 			}
-			visit(id, record)
+			decoders.Go(func() { r.decodeBlock(block) })
+		}
+		decoders.Wait()
+		for _, block := range blocks {
+			for _, decoded := range block.entries {
+				visit(decoded.id, decoded.record)
+			}
+			if block.err != nil {
+				return block.err
+			}
+			if len(block.payload) == 0 {
+				return r.blocks.expectEnd()
+			}
 		}
 	}
 }
 
+func (r *Reader) decodeBlock(block *decodedBlock) {
+	decoder := codec{data: block.payload, origin: r.Header.Origin, base: r.Header.Origin.Timestamp(), isDecoding: true, version: r.blocks.version}
+	// The entries of Writer.Begin have their own slabs, which are garbage once their calls have finished.
+	var begunSlab, finishedSlab []Record
+	for len(decoder.data) > 0 {
+		var id CallID
+		record := Record{Process: uint16(r.Header.ProcessIndex)}
+		codeInteger(&decoder, &id)
+		if block.err = decoder.decodeRecord(&record); block.err != nil {
+			return
+		}
+		slab := &finishedSlab
+		if record.Returned == 0 {
+			slab = &begunSlab
+		}
+		if len(*slab) == 0 {
+			*slab = make([]Record, slabRecords)
+		}
+		(*slab)[0] = record
+		block.entries, *slab = append(block.entries, entry{id, &(*slab)[0]}), (*slab)[1:]
+	}
+}
+
 type blockReader struct {
-	input  *bufio.Reader
-	buffer []byte
+	input *bufio.Reader
 	// version is set by readHeader.
 	version byte
 }
@@ -169,7 +206,7 @@ func (b *blockReader) readHeader() (Header, error) {
 	if b.version = prefix[len(magic)]; b.version < 1 || b.version > formatVersion {
 		return header, fmt.Errorf("format version %d is not in the supported range 1 to %d", b.version, formatVersion)
 	}
-	payload, err := b.readBlock()
+	payload, err := b.readBlock(nil)
 	if err != nil {
 		return header, err
 	}
@@ -179,8 +216,8 @@ func (b *blockReader) readHeader() (Header, error) {
 	return header, nil
 }
 
-// readBlock returns a payload that is valid until the next call.
-func (b *blockReader) readBlock() ([]byte, error) {
+// readBlock reuses buffer for the payload.
+func (b *blockReader) readBlock(buffer []byte) ([]byte, error) {
 	var prefix [blockHeaderBytes]byte
 	if err := b.readFull(prefix[:]); err != nil {
 		return nil, err
@@ -189,14 +226,14 @@ func (b *blockReader) readBlock() ([]byte, error) {
 	if length > maxBlockBytes {
 		return nil, fmt.Errorf("block length %d exceeds the limit of %d bytes", length, maxBlockBytes)
 	}
-	b.buffer = slices.Grow(b.buffer[:0], int(length))[:length]
-	if err := b.readFull(b.buffer); err != nil {
+	buffer = slices.Grow(buffer[:0], int(length))[:length]
+	if err := b.readFull(buffer); err != nil {
 		return nil, err
 	}
-	if crc32.Checksum(b.buffer, checksumTable) != binary.LittleEndian.Uint32(prefix[4:]) {
+	if crc32.Checksum(buffer, checksumTable) != binary.LittleEndian.Uint32(prefix[4:]) {
 		return nil, errors.New("block checksum mismatch")
 	}
-	return b.buffer, nil
+	return buffer, nil
 }
 
 func (b *blockReader) readFull(buffer []byte) error {
