@@ -88,7 +88,7 @@ func newLoadCommand(name, summary string, c *workload.Config, run func(context.C
 	flags.DurationVar(&c.Warmup, "warmup", c.Warmup, "unmeasured time before it")
 	flags.Float64Var(&c.Rate, "rate", c.Rate, "this process's arrivals a second (open loop); 0 is a closed loop")
 	flags.IntVar(&c.Concurrency, "concurrency", c.Concurrency, "this process's clients (closed loop), or its most calls in flight (open loop)")
-	flags.IntVar(&c.LoadConcurrency, "load-concurrency", c.LoadConcurrency, "calls in flight while loading and reading back")
+	flags.IntVar(&c.LoadConcurrency, "load-concurrency", c.LoadConcurrency, "calls in flight while loading and reading back; parcel loads this many blocks of up to 64 keys")
 	flags.DurationVar(&c.Timeout, "timeout", c.Timeout, "deadline of each call")
 	seed := flags.Uint64("seed", 0, "seed of every random choice (default: a fresh one)")
 	flags.IntVar(&c.ProcessIndex, "process-index", c.ProcessIndex, "index of this process, from 0")

@@ -129,10 +129,7 @@ func (c *clusterRun) createHistory(workload string) error {
 func (c *clusterRun) register(ctx context.Context) error {
 	name, attemptID, isTaken := c.namePrefix+"barriers", rand.Text(), false
 	err := c.retry(ctx, func(ctx context.Context) (err error) {
-		if c.barriers, err = c.session.client.CreateTenant(ctx, name); errors.Is(err, client.ErrTenantExists) {
-			c.barriers, err = c.session.client.Tenant(ctx, name)
-		}
-		if err != nil {
+		if c.barriers, err = c.openUnrecordedTenant(ctx, name); err != nil {
 			return err
 		}
 		_, err = c.barriers.Put(ctx, c.formatBarrierKey("registered"), nil, client.IfAbsent(), client.IdempotencyKey(attemptID))
@@ -148,6 +145,15 @@ func (c *clusterRun) register(ctx context.Context) error {
 		return fmt.Errorf("--run-id %q was already used with --process-index %d on this cluster", c.target.RunID, c.ProcessIndex)
 	}
 	return nil
+}
+
+// openUnrecordedTenant creates a tenant outside the history, unless it exists.
+func (c *clusterRun) openUnrecordedTenant(ctx context.Context, name string) (*client.Tenant, error) {
+	handle, err := c.session.client.CreateTenant(ctx, name)
+	if errors.Is(err, client.ErrTenantExists) {
+		return c.session.client.Tenant(ctx, name)
+	}
+	return handle, err
 }
 
 func (c *clusterRun) formatBarrierKey(phase string) []byte {

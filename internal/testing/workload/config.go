@@ -23,7 +23,7 @@ type Config struct {
 	Rate float64
 	// Concurrency is the number of clients in a closed loop, and the most calls in flight in an open one.
 	Concurrency int
-	// LoadConcurrency is the number of calls in flight while loading and reading back.
+	// LoadConcurrency is the number of calls in flight while loading and reading back. RunParcel loads that many blocks of keys at a time.
 	LoadConcurrency int
 	Timeout         time.Duration
 	// 0 <= ProcessIndex < ProcessCount.

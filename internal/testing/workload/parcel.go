@@ -4,13 +4,11 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/base/hlc"
-	"github.com/driftproof/driftproof/internal/testing/history"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -56,19 +54,20 @@ func (p *parcelWorkload) run(ctx context.Context) (*Summary, error) {
 	if ctx.Err() != nil {
 		return summary, ctx.Err()
 	}
-	return summary, errors.Join(churnError, p.finish(ctx, tenants))
+	return summary, errors.Join(churnError, p.finish(ctx))
 }
 
 // finish reads back what the history covers, after the last write of every process.
-func (p *parcelWorkload) finish(ctx context.Context, shared []*tenant) error {
-	if err := p.finishWrites(ctx); err != nil {
+func (p *parcelWorkload) finish(ctx context.Context) error {
+	exchange, err := p.openPageExchange(ctx)
+	if err != nil {
 		return err
 	}
-	if p.target.IsHistoryStandalone {
-		if err := p.readBackParcels(ctx); err != nil {
-			return err
-		}
-		shared = nil
+	if err := p.finishWrites(ctx); err != nil || p.session.writer == nil {
+		return err
+	}
+	if err := p.readBackSegments(ctx, exchange); err != nil {
+		return err
 	}
 	var private []*tenant
 	if p.grouped != nil {
@@ -79,39 +78,7 @@ func (p *parcelWorkload) finish(ctx context.Context, shared []*tenant) error {
 			private = append(private, s.tenant)
 		}
 	}
-	return p.readBackTenants(ctx, shared, private)
-}
-
-// readBackParcels gets each parcel that this process has written. A scan would also return those of every other process.
-func (p *parcelWorkload) readBackParcels(ctx context.Context) error {
-	countParcels := func(rank int) int { return int(p.shippers[rank].oldest) + len(p.shippers[rank].parcels) }
-	return p.forEachKey(ctx, "read back", countParcels, func(ctx context.Context, _ *rand.Rand, s *shipper, index int) error {
-		key := keyChoice{number: uint64(index)}.format(p.Config)
-		return p.retry(ctx, func(ctx context.Context) error {
-			_, err := p.session.sendGet(ctx, s.tenant, key, history.Record{IsFinal: true})
-			return err
-		})
-	})
-}
-
-// forEachKey visits countKeys indexes of each shipper, in an order that uses all shards at once.
-func (p *parcelWorkload) forEachKey(ctx context.Context, phase string, countKeys func(rank int) int,
-	visit func(ctx context.Context, random *rand.Rand, s *shipper, index int) error,
-) error {
-	ends := make([]int, len(p.shippers)) // ends[i] keys belong to the tenants through i
-	keyCount := 0
-	for rank := range ends {
-		keyCount += countKeys(rank)
-		ends[rank] = keyCount
-	}
-	return p.forEach(ctx, phase, keyCount, func(ctx context.Context, random *rand.Rand, index int) error {
-		index = permuteBlocks(index, keyCount)
-		rank, _ := slices.BinarySearch(ends, index+1)
-		if rank > 0 {
-			index -= ends[rank-1]
-		}
-		return visit(ctx, random, p.shippers[rank], index)
-	})
+	return p.readBackTenants(ctx, nil, private)
 }
 
 // measureWithBackground measures one run beside churn, billing and audits. The error is that of the churn.
@@ -140,7 +107,7 @@ func (p *parcelWorkload) newShipper(t *tenant, keyCount float64, processCount in
 	t.scope = uint64(t.id)
 	hotCount := max(int(keyCount*p.config.HotKeyFraction), 1)
 	parcelCount := max(int(keyCount*(1-p.config.HotKeyFraction))/processCount, minParcelCount+1)
-	return &shipper{tenant: t, loadWindow: newWindow(), hot: make([]hlc.Timestamp, hotCount), parcels: make([]hlc.Timestamp, parcelCount)}
+	return &shipper{tenant: t, hot: make([]hlc.Timestamp, hotCount), parcels: make([]hlc.Timestamp, parcelCount), loadedCount: parcelCount}
 }
 
 // load writes this process's parcels and its part of the hot keys.
@@ -149,8 +116,7 @@ func (p *parcelWorkload) load(ctx context.Context, tenants []*tenant) error {
 		p.shippers = append(p.shippers, p.newShipper(t, float64(p.config.KeyCount)*p.tenantRanks.computeProbability(rank), p.ProcessCount))
 	}
 	p.hotRanks = NewZipf(max(len(p.shippers[0].hot), churnKeyCount), p.config.HotExponent)
-	err := p.forEachKey(ctx, "load keys", func(rank int) int {
-		s := p.shippers[rank]
+	err := p.loadBlocks(ctx, func(s *shipper) int {
 		return len(s.parcels) + (len(s.hot)+p.ProcessCount-1-p.ProcessIndex)/p.ProcessCount
 	}, func(ctx context.Context, random *rand.Rand, s *shipper, index int) error {
 		if hotIndex := index - len(s.parcels); hotIndex >= 0 {
@@ -170,30 +136,13 @@ func (p *parcelWorkload) load(ctx context.Context, tenants []*tenant) error {
 	return p.WaitForProcesses(ctx, "loaded")
 }
 
-const (
-	// loadStride is a prime above every key count.
-	loadStride = 2_654_435_761
-	// loadBlockKeys consecutive keys usually go to one node, so their requests share packets however large the cluster is.
-	loadBlockKeys = 32
-)
-
-// permuteBlocks is a permutation of the indexes below keyCount that visits all shards at once, in blocks of consecutive keys.
-func permuteBlocks(index, keyCount int) int {
-	block, blockCount := index/loadBlockKeys, keyCount/loadBlockKeys
-	if block == blockCount {
-		return index
-	}
-	return int(uint64(block)*loadStride%uint64(blockCount))*loadBlockKeys + index%loadBlockKeys
-}
-
 // loadKey writes parcel index or, past the parcels, a hot key. The foreground does not use s yet.
 func (p *parcelWorkload) loadKey(ctx context.Context, random *rand.Rand, s *shipper, index int) error {
 	choice := keyChoice{number: uint64(index)}
 	if index >= len(s.parcels) {
 		choice = keyChoice{isHot: true, number: uint64(index - len(s.parcels))}
 	}
-	defer s.loadWindow.release(s.loadWindow.acquire())
-	return p.retry(ctx, func(ctx context.Context) error { return p.put(ctx, random, s, choice, wire.Condition_CONDITION_NONE) })
+	return p.put(ctx, random, s, choice, wire.Condition_CONDITION_NONE)
 }
 
 func (p *parcelWorkload) chooseShipper(random *rand.Rand) *shipper {

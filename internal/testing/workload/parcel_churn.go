@@ -31,9 +31,10 @@ func (p *parcelWorkload) createChurnedTenant(ctx context.Context, slot int) (*sh
 	if err != nil {
 		return nil, err
 	}
-	s := p.newShipper(t, churnKeyCount, 1)
+	s, limit := p.newShipper(t, churnKeyCount, 1), newWindow()
 	return s, p.forEach(ctx, "load a churned tenant", len(s.parcels)+len(s.hot), func(ctx context.Context, random *rand.Rand, index int) error {
-		return p.loadKey(ctx, random, s, index)
+		defer limit.release(limit.acquire())
+		return p.retry(ctx, func(ctx context.Context) error { return p.loadKey(ctx, random, s, index) })
 	})
 }
 

@@ -24,7 +24,8 @@ type shipper struct {
 	*tenant
 	// isDeleting is set before the tenant's deletion is sent.
 	isDeleting atomic.Bool
-	loadWindow *window
+	// loadedCount is the first length of parcels, which is the same in all processes.
+	loadedCount int
 
 	mutex sync.Mutex
 	// hot and parcels hold the newest version that this process has seen of each key, or zero for none.
@@ -52,14 +53,21 @@ func (k keyChoice) format(config *Config) []byte {
 	return formatKey(parcelPrefix, k.number*uint64(config.ProcessCount)+uint64(config.ProcessIndex))
 }
 
+// findWriter returns the only process that writes key, or -1 for a hot key. The checker of process anyProcess reports a key that none writes.
+func findWriter(key []byte, processCount, anyProcess int) int {
+	if bytes.HasPrefix(key, []byte(hotPrefix)) {
+		return -1
+	}
+	digits, isParcel := bytes.CutPrefix(key, []byte(parcelPrefix))
+	if number, err := strconv.Atoi(string(digits)); isParcel && err == nil && number >= 0 {
+		return number % processCount
+	}
+	return anyProcess
+}
+
 // isOwnKey reports whether no other process writes key.
 func isOwnKey(key []byte, config *Config) bool {
-	digits, isParcel := bytes.CutPrefix(key, []byte(parcelPrefix))
-	if !isParcel {
-		return !bytes.HasPrefix(key, []byte(hotPrefix))
-	}
-	number, err := strconv.Atoi(string(digits))
-	return err != nil || config.isOwner(number) // The checker reports a malformed key.
+	return findWriter(key, config.ProcessCount, config.ProcessIndex) == config.ProcessIndex
 }
 
 // chooseExisting draws from the hot set or from the recent parcels.

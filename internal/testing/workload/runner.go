@@ -19,7 +19,7 @@ import (
 
 const (
 	progressInterval = time.Second
-	// retryTimeout bounds the retries of one call in the load phase or the read-back.
+	// retryTimeout bounds the retries of a call outside the measured operations.
 	retryTimeout = time.Minute
 	// The delay before a retry doubles from retryDelay to maxRetryDelay.
 	retryDelay    = 100 * time.Millisecond
@@ -161,10 +161,16 @@ func (w *worker) call(ctx context.Context, scheduled time.Time) (returned time.T
 
 // forEach calls visit for each index below count, LoadConcurrency at a time, and stops at the first error.
 func (r *runner) forEach(ctx context.Context, phase string, count int, visit func(ctx context.Context, random *rand.Rand, index int) error) error {
+	return r.forEachConcurrently(ctx, phase, count, r.LoadConcurrency, visit)
+}
+
+func (r *runner) forEachConcurrently(ctx context.Context, phase string, count, concurrency int,
+	visit func(ctx context.Context, random *rand.Rand, index int) error,
+) error {
 	var started atomic.Int64
 	defer r.reportProgress(func() string { return fmt.Sprintf("%s: %d of %d", phase, min(int(started.Load()), count), count) })()
 	group, ctx := errgroup.WithContext(ctx)
-	for range min(r.LoadConcurrency, count) {
+	for range min(concurrency, count) {
 		random := r.newRandom()
 		group.Go(func() error {
 			for index := int(started.Add(1)) - 1; index < count; index = int(started.Add(1)) - 1 {
@@ -193,18 +199,37 @@ func (r *runner) callWithTimeout(ctx context.Context, call func(context.Context)
 
 // retry repeats call until it succeeds, gives a wrong answer, or has failed for retryTimeout.
 func (r *runner) retry(ctx context.Context, call func(context.Context) error) error {
-	for deadline, backoff := time.Now().Add(retryTimeout), task.NewBackoff(retryDelay, maxRetryDelay); ; backoff.Double() {
+	startedAt := time.Now()
+	return r.retrySince(ctx, func() time.Time { return startedAt }, call)
+}
+
+// retrySince is retry with a retryTimeout that begins at the current result of getStart.
+func (r *runner) retrySince(ctx context.Context, getStart func() time.Time, call func(context.Context) error) error {
+	for backoff := task.NewBackoff(retryDelay, maxRetryDelay); ; backoff.Double() {
 		err := r.callWithTimeout(ctx, call)
 		switch {
 		case err == nil || isWrongAnswer(err):
 			return err
-		case time.Now().After(deadline):
+		case time.Since(getStart()) > retryTimeout:
 			return fmt.Errorf("still failing after %s: %w", retryTimeout, err)
 		case !sleep(ctx, backoff.Get()):
 			return errors.Join(ctx.Err(), err)
 		}
 	}
 }
+
+// progress is the time of a phase's last success. With retrySince, no call gives up while the phase advances.
+type progress struct{ succeededAt atomic.Pointer[time.Time] }
+
+func newProgress() *progress {
+	p := &progress{}
+	p.recordSuccess()
+	return p
+}
+
+func (p *progress) recordSuccess() { p.succeededAt.Store(new(time.Now())) }
+
+func (p *progress) getLastSuccess() time.Time { return *p.succeededAt.Load() }
 
 func (r *runner) reportProgress(describe func() string) (stop func()) {
 	return startPeriodic(context.Background(), progressInterval, func(context.Context) { r.logf("%s", describe()) })

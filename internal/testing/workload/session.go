@@ -128,12 +128,7 @@ func listReadOptions(at hlc.Timestamp) []client.ReadOption {
 
 // get makes a current read if at is zero. An absent key is not an error. The caller checks the value.
 func (s *session) get(ctx context.Context, t *tenant, key []byte, at hlc.Timestamp) (client.Result, error) {
-	return s.sendGet(ctx, t, key, history.Record{At: at})
-}
-
-// sendGet takes At and IsFinal from r.
-func (s *session) sendGet(ctx context.Context, t *tenant, key []byte, r history.Record) (client.Result, error) {
-	r.Kind, r.Tenant = history.KindGet, t.id
+	r := history.Record{Kind: history.KindGet, Tenant: t.id, At: at}
 	id := s.begin(&r, key)
 	result, err := t.handle.Get(ctx, key, listReadOptions(r.At)...)
 	r.Timestamp, r.Version, r.Digest = result.Timestamp, result.Version, s.computeDigest(result.Value)
@@ -163,6 +158,8 @@ type cursor struct {
 	// lastKey and lastTimestamp belong to the last item returned so far.
 	lastKey       []byte
 	lastTimestamp hlc.Timestamp
+	// items are those of the last page.
+	items []client.Item
 }
 
 // computeNextKey returns the lowest key that the scan has not covered.
@@ -221,7 +218,7 @@ func (c *cursor) advance(page client.Page) error {
 		}
 		c.lastTimestamp = item.Timestamp
 	}
-	c.at, c.token, c.isDone = page.Timestamp, page.NextPageToken, page.NextPageToken == ""
+	c.at, c.items, c.token, c.isDone = page.Timestamp, page.Items, page.NextPageToken, page.NextPageToken == ""
 	return nil
 }
 

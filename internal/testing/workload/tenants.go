@@ -13,6 +13,8 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
+const readBackPageItems = 1000
+
 // tenant is one incarnation.
 type tenant struct {
 	handle    *client.Tenant
@@ -91,20 +93,25 @@ func (c *clusterRun) createTenant(ctx context.Context, suffix string) (*tenant, 
 	return newTenant(handle), nil
 }
 
-// readBack scans all of t for the durability check. After a failure it continues at a fresh timestamp.
-func (c *clusterRun) readBack(ctx context.Context, t *tenant) error {
-	position := &cursor{tenant: t, isFinal: true}
+// readBack scans [start, end) of t for the durability check. After a failure it continues at a fresh timestamp. exchange may be nil.
+func (c *clusterRun) readBack(ctx context.Context, t *tenant, start, end []byte, phase *progress, exchange *pageExchange) error {
+	position := &cursor{tenant: t, isFinal: true, start: start, end: end, limit: readBackPageItems}
 	for !position.isDone {
-		err := c.retry(ctx, func(ctx context.Context) error {
+		start = position.computeNextKey()
+		err := c.retrySince(ctx, phase.getLastSuccess, func(ctx context.Context) error {
 			_, err := c.session.scanPage(ctx, position)
 			if err != nil {
-				position = &cursor{tenant: t, isFinal: true, start: position.computeNextKey()}
+				position = &cursor{tenant: t, isFinal: true, start: start, end: end, limit: readBackPageItems}
 			}
 			return err
 		})
+		if err == nil && exchange != nil {
+			err = exchange.sendPage(ctx, start, position)
+		}
 		if err != nil {
 			return err
 		}
+		phase.recordSuccess()
 	}
 	return nil
 }
@@ -122,13 +129,13 @@ func (c *clusterRun) readBackTenants(ctx context.Context, shared, private []*ten
 	if c.session.writer == nil {
 		return nil
 	}
-	owned := private
+	owned, phase := private, newProgress()
 	for index, t := range shared {
 		if c.isOwner(index) {
 			owned = append(owned, t)
 		}
 	}
 	return c.forEach(ctx, "read back", len(owned), func(ctx context.Context, _ *rand.Rand, index int) error {
-		return c.readBack(ctx, owned[index])
+		return c.readBack(ctx, owned[index], nil, nil, phase, nil)
 	})
 }

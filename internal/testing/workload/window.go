@@ -8,8 +8,8 @@ import (
 // slowCallLatency is above the latency at which placement counts a node as congested.
 const slowCallLatency = 150 * time.Millisecond
 
-// window limits the concurrent calls to one tenant by additive increase and multiplicative decrease. Without it, all
-// loaders of all processes queue at the largest tenant's one shard, whose node is then too busy refusing them to split it.
+// window limits the concurrent calls to one destination by additive increase and multiplicative decrease. Without it, all
+// calls of all processes queue at the slowest node, which then spends its time refusing them.
 type window struct {
 	mutex    sync.Mutex
 	hasSpace sync.Cond
