@@ -648,7 +648,9 @@ func (x *SnapshotPart) GetIsLast() bool {
 type SnapshotAnswer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// From cluster version 5: the receiver is busy with other transfers, so the sender should repeat its header later.
-	IsDeferred    bool `protobuf:"varint,1,opt,name=is_deferred,json=isDeferred,proto3" json:"is_deferred,omitempty"`
+	IsDeferred bool `protobuf:"varint,1,opt,name=is_deferred,json=isDeferred,proto3" json:"is_deferred,omitempty"`
+	// From cluster version 5: the size of the parts that may be in flight together. One part always may.
+	WindowBytes   uint64 `protobuf:"varint,2,opt,name=window_bytes,json=windowBytes,proto3" json:"window_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -688,6 +690,13 @@ func (x *SnapshotAnswer) GetIsDeferred() bool {
 		return x.IsDeferred
 	}
 	return false
+}
+
+func (x *SnapshotAnswer) GetWindowBytes() uint64 {
+	if x != nil {
+		return x.WindowBytes
+	}
+	return 0
 }
 
 type ClockMessage_Answer struct {
@@ -867,10 +876,11 @@ const file_internal_wire_store_proto_rawDesc = "" +
 	"part_index\x18\x02 \x01(\x04R\tpartIndex\x12>\n" +
 	"\x06header\x18\x03 \x01(\v2&.driftproof.internal.v1.SnapshotHeaderR\x06header\x12\x14\n" +
 	"\x05chunk\x18\x04 \x01(\fR\x05chunk\x12\x17\n" +
-	"\ais_last\x18\x05 \x01(\bR\x06isLast\"1\n" +
+	"\ais_last\x18\x05 \x01(\bR\x06isLast\"T\n" +
 	"\x0eSnapshotAnswer\x12\x1f\n" +
 	"\vis_deferred\x18\x01 \x01(\bR\n" +
-	"isDeferredB0Z.github.com/driftproof/driftproof/internal/wireb\x06proto3"
+	"isDeferred\x12!\n" +
+	"\fwindow_bytes\x18\x02 \x01(\x04R\vwindowBytesB0Z.github.com/driftproof/driftproof/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_store_proto_rawDescOnce sync.Once

@@ -224,6 +224,7 @@ func (m *SnapshotAnswer) CloneVT() *SnapshotAnswer {
 	}
 	r := new(SnapshotAnswer)
 	r.IsDeferred = m.IsDeferred
+	r.WindowBytes = m.WindowBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -935,6 +936,11 @@ func (m *SnapshotAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WindowBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WindowBytes))
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.IsDeferred {
 		i--
 		if m.IsDeferred {
@@ -1215,6 +1221,9 @@ func (m *SnapshotAnswer) SizeVT() (n int) {
 	_ = l
 	if m.IsDeferred {
 		n += 2
+	}
+	if m.WindowBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WindowBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2833,6 +2842,25 @@ func (m *SnapshotAnswer) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDeferred = bool(v != 0)
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WindowBytes", wireType)
+			}
+			m.WindowBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WindowBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4462,6 +4490,25 @@ func (m *SnapshotAnswer) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsDeferred = bool(v != 0)
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WindowBytes", wireType)
+			}
+			m.WindowBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WindowBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

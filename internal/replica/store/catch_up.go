@@ -35,11 +35,11 @@ func (s *Store) awaitCatchUp() {
 	}
 }
 
-// isBehindLocally reports whether a snapshot is in progress, or a voter is unconfirmed or has yet to apply what its first leader had committed.
+// isBehindLocally reports whether a voter is receiving a snapshot, is unconfirmed or has yet to apply what its first leader had committed.
 func (s *Store) isBehindLocally() bool {
 	// A replica is not listed while a snapshot replaces it, but it keeps its claim.
 	replicas := s.registry.list()
-	return len(replicas) < s.claims.count() || s.receiver.isReceiving() || slices.ContainsFunc(replicas, func(replica *shard.Replica) bool {
+	return len(replicas) < s.claims.count() || s.receiver.isReceivingVoter() || slices.ContainsFunc(replicas, func(replica *shard.Replica) bool {
 		status := replica.Status()
 		return s.isVoter(status) && (!status.HasCaughtUp || status.Recovery != nil)
 	})

@@ -41,6 +41,12 @@ func (q *snapshotQueue) finish(job *snapshotJob) *snapshotJob {
 	return q.startNext()
 }
 
+func (q *snapshotQueue) countActive() int {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.activeCount
+}
+
 // startNext takes the oldest job of a receiver with the fewest transfers. It requires q.mutex.
 func (q *snapshotQueue) startNext() *snapshotJob {
 	if len(q.waiting) == 0 {

@@ -4,12 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/base/clusterversion"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/base/task"
 	"github.com/driftproof/driftproof/internal/replica/lease"
 	"github.com/driftproof/driftproof/internal/storage/diskspace"
 	"github.com/driftproof/driftproof/internal/storage/mvcc"
@@ -18,6 +18,8 @@ import (
 
 const (
 	maxSnapshotReceives = 16
+	// maxEarlyParts exceeds the parts of the largest window.
+	maxEarlyParts = 2 * maxWindowBytes / minWindowBytes
 	// transferIdleTimeout is the shortest wait for a transfer's next part.
 	transferIdleTimeout = 10 * time.Second
 	// Each request delays the node's next chunk by chunkDelayPerRequest, up to maxChunkDelay. Both are divided among the workers.
@@ -38,6 +40,8 @@ type transfer struct {
 	isBusy        bool
 	nextPartIndex uint64
 	usedAt        time.Duration
+	// earlyParts holds a signal for each part that waits for the previous one. The first is that of the part after nextPartIndex.
+	earlyParts []task.Signal
 	// deferred is the newest leader whose own snapshot had to wait for this one. Its term is 0 if there is none.
 	deferred snapshotOrigin
 }
@@ -73,87 +77,6 @@ func (r *snapshotReceiver) scheduleChunk(now time.Duration, requestCount uint64,
 	return r.lastChunkAt - now
 }
 
-func (r *snapshotReceiver) isReceiving() bool {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return len(r.transfers) > 0
-}
-
-func (r *snapshotReceiver) put(t *transfer) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.transfers = append(r.transfers, t)
-}
-
-// acquire returns the transfer that expects part, or nil. The caller must release it.
-func (r *snapshotReceiver) acquire(part *wire.SnapshotPart) *transfer {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	for _, t := range r.transfers {
-		if t.id == part.TransferId && t.nextPartIndex == part.PartIndex && !t.isBusy {
-			t.isBusy = true
-			return t
-		}
-	}
-	return nil
-}
-
-func (r *snapshotReceiver) release(t *transfer, hasEnded bool) {
-	if hasEnded {
-		t.staged.Abort() // Does nothing after Install.
-	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	t.isBusy, t.nextPartIndex, t.usedAt = false, t.nextPartIndex+1, r.store.ReadMonotonic()
-	r.transfers = slices.DeleteFunc(r.transfers, func(other *transfer) bool { return hasEnded && other == t })
-}
-
-// abort ends the transfers that match and are not busy, and returns how many remain.
-func (r *snapshotReceiver) abort(matches func(*transfer) bool) (remainingCount int) {
-	var aborted []*transfer
-	r.mutex.Lock()
-	r.transfers = slices.DeleteFunc(r.transfers, func(t *transfer) bool {
-		isMatch := !t.isBusy && matches(t)
-		if isMatch {
-			aborted = append(aborted, t)
-		}
-		return isMatch
-	})
-	remainingCount = len(r.transfers)
-	r.mutex.Unlock()
-	for _, t := range aborted {
-		t.staged.Abort()
-	}
-	return remainingCount
-}
-
-// deferToRunningTransfer reports whether another live node is sending the replica that header is for. A change of leader then discards no progress.
-func (r *snapshotReceiver) deferToRunningTransfer(sender snapshotOrigin, header *wire.SnapshotHeader) bool {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	for _, t := range r.transfers {
-		isSameReplica := t.header.State.Shard.ShardId == header.State.Shard.ShardId && t.header.ToReplicaId == header.ToReplicaId
-		peer := r.store.peers.GetView().GetPeer(t.sender.node)
-		isAdvancing := peer.IsAlive() && peer.Boot == t.sender.boot && (t.isBusy || r.store.ReadMonotonic()-t.usedAt < transferIdleTimeout)
-		if isSameReplica && isAdvancing && t.sender.node != sender.node {
-			if sender.term > max(t.deferred.term, t.sender.term) && sender.term >= max(t.header.State.AppliedTerm, t.header.State.MinTerm) {
-				t.deferred = sender
-			}
-			return true
-		}
-	}
-	return false
-}
-
-// listLeaders returns the senders that wait for t as leaders, the newest last.
-func (r *snapshotReceiver) listLeaders(t *transfer) []snapshotOrigin {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return slices.DeleteFunc([]snapshotOrigin{t.sender, t.deferred}, func(sender snapshotOrigin) bool { return sender.term == 0 })
-}
-
-func (r *snapshotReceiver) abortAll() { r.abort(func(*transfer) bool { return true }) }
-
 // HandleCall takes a replication request, a version request or one part of a snapshot from a peer's Call.
 func (s *Store) HandleCall(ctx context.Context, from keyspace.NodeID, payload []byte) ([]byte, error) {
 	reader := frameReader{remaining: payload}
@@ -172,10 +95,11 @@ func (s *Store) HandleCall(ctx context.Context, from keyspace.NodeID, payload []
 	if s.admitFrame(from, origin, s.config.Clock.Read()) {
 		s.tasks.Run(func() { err = s.receiver.receivePart(from, origin.Boot, &part) })
 	}
-	if errors.Is(err, errSnapshotDeferred) && s.config.VersionGate.IsActive(clusterversion.Guarded) {
-		return wire.Marshal(&wire.SnapshotAnswer{IsDeferred: true}), nil
+	isDeferred := errors.Is(err, errSnapshotDeferred)
+	if (err != nil && !isDeferred) || !s.config.VersionGate.IsActive(clusterversion.Guarded) {
+		return nil, err
 	}
-	return nil, err
+	return wire.Marshal(&wire.SnapshotAnswer{IsDeferred: isDeferred, WindowBytes: s.receiver.computeWindow()}), nil
 }
 
 func (r *snapshotReceiver) receivePart(from keyspace.NodeID, boot lease.BootID, part *wire.SnapshotPart) (err error) {
@@ -245,16 +169,13 @@ func (r *snapshotReceiver) beginTransfer(sender snapshotOrigin, id uint64, heade
 	if r.deferToRunningTransfer(sender, header) {
 		return errSnapshotDeferred
 	}
-	remainingCount := r.abort(func(t *transfer) bool { return t.header.State.Shard.ShardId == descriptor.ShardId })
-	if remainingCount >= maxSnapshotReceives {
-		return errSnapshotDeferred
+	r.abort(func(t *transfer) bool { return t.header.State.Shard.ShardId == descriptor.ShardId })
+	t := &transfer{id: id, sender: sender, header: header, replacedBytes: replacedBytes, isBusy: true}
+	if err := r.add(t); err != nil {
+		return err
 	}
-	staged, err := s.config.Engine.NewFittingImport(makeStoredShard(header), wasRefused)
-	if err == nil {
-		r.put(&transfer{
-			id: id, sender: sender, header: header, staged: staged, replacedBytes: replacedBytes, nextPartIndex: 1, usedAt: s.config.Clock.Read().Monotonic,
-		})
-	}
+	t.staged, err = s.config.Engine.NewFittingImport(makeStoredShard(header), wasRefused)
+	r.release(t, err != nil)
 	return err
 }
 

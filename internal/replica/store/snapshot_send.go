@@ -3,12 +3,12 @@ package store
 import (
 	"errors"
 	"io"
-	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/base/clusterversion"
-	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/replica/shard"
+	"github.com/driftproof/driftproof/internal/storage/mvcc"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -38,6 +38,8 @@ type snapshotJob struct {
 	leaderTerm uint64
 	// isRequested is set if the receiver has asked for a snapshot although the log could serve it.
 	isNeededForQuorum, isRequested bool
+	// isObsolete is the result of the worker's last check.
+	isObsolete atomic.Bool
 }
 
 func (d *snapshotSender) startSnapshot(job *snapshotJob) {
@@ -52,10 +54,12 @@ func (d *snapshotSender) startSnapshot(job *snapshotJob) {
 
 func (d *snapshotSender) runJob(job *snapshotJob) {
 	s, id := d.store, job.from.Status().Descriptor.ID()
+	startedAt := s.ReadMonotonic()
 	failure := d.sendSnapshot(job)
 	isSent := failure == nil
 	if isSent {
 		s.counters.snapshotsSent.Add(1)
+		s.config.Logger.Debug("snapshot sent", "shard", id, "to_node", job.to.NodeId, "duration", s.ReadMonotonic()-startedAt)
 	} else {
 		s.config.Logger.Debug("snapshot failed", "shard", id, "to_node", job.to.NodeId, "error", failure)
 		_ = s.config.Runtime.Sleep(s.ctx, snapshotRetryDelay) // A stopped worker ignores the report.
@@ -69,30 +73,44 @@ func (d *snapshotSender) runJob(job *snapshotJob) {
 	})
 }
 
-// continueJob tells the replica of the job's progress, and returns an error unless the job is still useful.
+// beginJob returns an error unless the job is still useful after its wait in the queue.
 // A former leader starts no job, but completes one that has begun, because its state stays valid.
-func (d *snapshotSender) continueJob(job *snapshotJob, nextPartIndex uint64) error {
-	s, from, status := d.store, job.from, job.from.Status()
-	isSuperseded := nextPartIndex == 0 && job.leaderTerm != 0 && status.Term > job.leaderTerm && !status.IsLeader
-	if isSuperseded || !status.View.IsValid() || status.Descriptor.HasRemoved(job.to.ID()) || !s.peers.GetView().GetPeer(job.to.Node()).IsAlive() {
+func (d *snapshotSender) beginJob(job *snapshotJob) error {
+	status := job.from.Status()
+	if isSuperseded := job.leaderTerm != 0 && status.Term > job.leaderTerm && !status.IsLeader; isSuperseded || !d.isUseful(job) {
 		return errSnapshotObsolete
 	}
-	w := s.findWorker(status.Descriptor.ID())
-	return w.runAction(func() error {
-		// Another node's snapshot may have arrived meanwhile.
-		slot := w.slots[status.Descriptor.ID()]
-		if slot == nil || slot.replica != from || (!job.isRequested && from.CanAppendTo(job.to)) {
-			return errSnapshotObsolete
-		}
-		from.RecordSnapshotProgress(job.to, nextPartIndex > 1)
-		w.activate(slot)
-		return nil
-	})
+	w := d.store.findWorker(status.Descriptor.ID())
+	return w.runAction(func() error { return w.recordSnapshotProgress(job, false) })
 }
 
-// sendSnapshot streams the shard from one engine view, a chunk at a time.
+func (d *snapshotSender) isUseful(job *snapshotJob) bool {
+	status := job.from.Status()
+	return !job.isObsolete.Load() && status.View.IsValid() && !status.Descriptor.HasRemoved(job.to.ID()) &&
+		d.store.peers.GetView().GetPeer(job.to.Node()).IsAlive()
+}
+
+// postProgress does not wait for the worker, whose cycles are long on a busy node.
+func (d *snapshotSender) postProgress(job *snapshotJob, hasChunk bool) {
+	w := d.store.findWorker(job.from.Status().Descriptor.ID())
+	w.post(input{action: func() { job.isObsolete.Store(w.recordSnapshotProgress(job, hasChunk) != nil) }})
+}
+
+// recordSnapshotProgress tells the job's replica of its progress, or returns errSnapshotObsolete.
+func (w *worker) recordSnapshotProgress(job *snapshotJob, hasChunk bool) error {
+	// Another node's snapshot may have arrived meanwhile.
+	slot := w.slots[job.from.Status().Descriptor.ID()]
+	if slot == nil || slot.replica != job.from || (!job.isRequested && job.from.CanAppendTo(job.to)) {
+		return errSnapshotObsolete
+	}
+	job.from.RecordSnapshotProgress(job.to, hasChunk)
+	w.activate(slot)
+	return nil
+}
+
+// sendSnapshot streams the shard from one engine view.
 func (d *snapshotSender) sendSnapshot(job *snapshotJob) (err error) {
-	if err := d.continueJob(job, 0); err != nil {
+	if err := d.beginJob(job); err != nil {
 		return err
 	}
 	s, from, to, status := d.store, job.from, job.to, job.from.Status()
@@ -119,40 +137,33 @@ func (d *snapshotSender) sendSnapshot(job *snapshotJob) (err error) {
 	if status.IsLeader && state.AppliedTerm == status.Term {
 		part.Header.Term = status.Term
 	}
-	for frame := []byte(nil); status.View.IsValid(); {
-		if frame, err = d.sendPart(to.Node(), part, frame); err != nil || part.IsLast {
-			return err
-		}
-		if err := d.continueJob(job, part.PartIndex+1); err != nil {
-			return err
-		}
-		chunk, err := export.Next()
-		if !errors.Is(err, io.EOF) && !s.check(err) {
-			return err
-		}
-		part = &wire.SnapshotPart{TransferId: part.TransferId, PartIndex: part.PartIndex + 1, Chunk: chunk, IsLast: err != nil}
-	}
-	return errSnapshotObsolete
+	return d.sendParts(job, export, part)
 }
 
-// sendPart encodes part into buffer if it fits. It returns the buffer for the next part.
-func (d *snapshotSender) sendPart(to keyspace.NodeID, part *wire.SnapshotPart, buffer []byte) ([]byte, error) {
-	s, size := d.store, part.SizeVT()
-	s.counters.snapshotBytesSent.Add(uint64(size))
-	frame := slices.Grow(append(buffer[:0], s.newFrame(frameSnapshot, 0)...), size)
-	frame = frame[:len(frame)+size]
-	if _, err := part.MarshalToSizedBufferVT(frame); err != nil {
-		return nil, err
+// sendParts reads the next chunk of export while the earlier ones are in flight.
+func (d *snapshotSender) sendParts(job *snapshotJob, export *mvcc.Export, header *wire.SnapshotPart) error {
+	pipeline := newPartPipeline(d.store, job.to.Node())
+	defer pipeline.close()
+	if err := errors.Join(pipeline.sendPart(header), pipeline.waitForAnswers(1)); err != nil {
+		return err
 	}
-	startedAt := s.ReadMonotonic()
-	ctx, cancel := s.config.Runtime.WithTimeout(s.ctx, s.receiver.partTimeout.getDuration(snapshotPartTimeout, startedAt))
-	defer cancel()
-	payload, err := s.config.Network.Call(ctx, to, frame)
-	now := s.ReadMonotonic()
-	s.receiver.partTimeout.recordPart(now-startedAt, now)
-	var answer wire.SnapshotAnswer
-	if err = errors.Join(err, answer.UnmarshalVT(payload)); err == nil && answer.IsDeferred {
-		err = errSnapshotDeferred
+	for index := uint64(1); d.isUseful(job); index++ {
+		chunk, err := export.Next()
+		isLast := errors.Is(err, io.EOF)
+		if !isLast && !d.store.check(err) {
+			return err
+		}
+		if err := pipeline.sendPart(&wire.SnapshotPart{TransferId: header.TransferId, PartIndex: index, Chunk: chunk, IsLast: isLast}); err != nil {
+			return err
+		}
+		if isLast {
+			if err := pipeline.waitForAnswers(index); err != nil {
+				return err
+			}
+			d.postProgress(job, true)
+			return pipeline.waitForAnswers(index + 1)
+		}
+		d.postProgress(job, pipeline.answeredCount > 1)
 	}
-	return frame, err
+	return errSnapshotObsolete
 }

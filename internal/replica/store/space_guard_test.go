@@ -3,9 +3,7 @@ package store
 import (
 	"context"
 	"encoding/binary"
-	"errors"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -111,31 +109,17 @@ func TestFullVoterTakesAShrinkingSnapshotBeforeTheUpgrade(t *testing.T) {
 			batch.PutVersion(testShard, 1, []byte(key), mvcc.Version{Timestamp: 1, Value: value}, keyspace.RequestID{})
 			require.NoError(f, batch.Commit())
 		}
-		exportParts := func() []*wire.SnapshotPart {
-			export, err := engine.NewExport(testShard)
-			require.NoError(f, err)
-			defer func() { require.NoError(f, export.Close()) }()
-			parts := []*wire.SnapshotPart{{Header: &wire.SnapshotHeader{State: export.Shard.State, FromReplicaId: 2, ToReplicaId: 1}}}
-			for {
-				chunk, err := export.Next()
-				if errors.Is(err, io.EOF) {
-					return append(parts, &wire.SnapshotPart{PartIndex: uint64(len(parts)), IsLast: true})
-				}
-				require.NoError(f, err)
-				parts = append(parts, &wire.SnapshotPart{PartIndex: uint64(len(parts)), Chunk: slices.Clone(chunk)})
-			}
-		}
 		receiveParts := func(parts []*wire.SnapshotPart) (err error) {
 			for index := 0; index < len(parts) && err == nil; index++ {
 				f.runUnlocked(func() { err = f.store.receiver.receivePart(2, 0, parts[index]) })
 			}
 			return err
 		}
-		smaller := exportParts()
+		smaller := f.exportParts()
 		putValue("flushed", 32<<10)
 		require.NoError(f, engine.Flush())
 		putValue("missed", 64<<10) // The estimate of the replica's size omits the memtable.
-		larger := exportParts()
+		larger := f.exportParts()
 
 		f.setAvailableBytes(fileSystem, testReserveBytes/2)
 		require.NoError(f, receiveParts(smaller))

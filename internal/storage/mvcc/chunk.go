@@ -13,8 +13,8 @@ import (
 const (
 	chunkHeaderBytes   = 1 + 1 + 4
 	chunkChecksumBytes = 8
-	// targetChunkBytes ends a chunk after the entry that reaches it.
-	targetChunkBytes = 1 << 20
+	// targetChunkBytes ends a chunk after the entry that reaches it. Most chunks then fit in a pooled buffer of 1 MiB.
+	targetChunkBytes = 1<<20 - 32<<10
 )
 
 type chunkHeader struct {

@@ -1,0 +1,144 @@
+package store
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/driftproof/driftproof/internal/base/task"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// isReceivingVoter reports whether a transfer is for a voter. No majority depends on a learner.
+func (r *snapshotReceiver) isReceivingVoter() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.ContainsFunc(r.transfers, func(t *transfer) bool { return t.header.State.Shard.FindByNode(r.store.config.Node).IsVoter() })
+}
+
+// computeWindow returns the bytes that each sender may have in flight.
+func (r *snapshotReceiver) computeWindow() uint64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return uint64(r.store.computeWindowShare(len(r.transfers)))
+}
+
+// add registers a busy transfer before it touches the disk, so a stalled disk holds at most one task for each shard.
+func (r *snapshotReceiver) add(t *transfer) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	id := t.header.State.Shard.ShardId
+	if slices.ContainsFunc(r.transfers, func(other *transfer) bool { return other.header.State.Shard.ShardId == id }) {
+		return fmt.Errorf("node %d is still writing an earlier snapshot of shard %d", r.store.config.Node, id)
+	}
+	if len(r.transfers) >= maxSnapshotReceives {
+		return errSnapshotDeferred
+	}
+	r.transfers = append(r.transfers, t)
+	return nil
+}
+
+// acquire waits until the earlier parts are staged, and returns the transfer of part, or nil. The caller must release it.
+func (r *snapshotReceiver) acquire(part *wire.SnapshotPart) *transfer {
+	t, turn := r.tryAcquire(part)
+	if turn == nil {
+		return t
+	}
+	s := r.store
+	ctx, cancel := s.config.Runtime.WithTimeout(s.ctx, r.partTimeout.getDuration(snapshotPartTimeout, s.ReadMonotonic()))
+	defer cancel()
+	if turn.Wait(ctx) != nil {
+		return nil
+	}
+	t, _ = r.tryAcquire(part)
+	return t
+}
+
+// tryAcquire returns a signal instead of the transfer if part is early. That is set once the part is due, or the transfer has ended.
+func (r *snapshotReceiver) tryAcquire(part *wire.SnapshotPart) (*transfer, task.Signal) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	index := slices.IndexFunc(r.transfers, func(t *transfer) bool { return t.id == part.TransferId })
+	if index < 0 {
+		return nil, nil
+	}
+	t := r.transfers[index]
+	offset := part.PartIndex - t.nextPartIndex // It wraps around for a repeated part.
+	if offset == 0 && !t.isBusy {
+		t.isBusy = true
+		return t, nil
+	}
+	if offset == 0 || offset >= maxEarlyParts {
+		return nil, nil
+	}
+	for uint64(len(t.earlyParts)) < offset {
+		t.earlyParts = append(t.earlyParts, r.store.config.Runtime.NewSignal())
+	}
+	return nil, t.earlyParts[offset-1]
+}
+
+// wakeParts sets the signals of the next count early parts. It requires the receiver's mutex.
+func (t *transfer) wakeParts(count int) {
+	count = min(count, len(t.earlyParts))
+	for _, turn := range t.earlyParts[:count] {
+		turn.Set()
+	}
+	t.earlyParts = t.earlyParts[count:]
+}
+
+func (r *snapshotReceiver) release(t *transfer, hasEnded bool) {
+	if hasEnded && t.staged != nil {
+		t.staged.Abort() // Does nothing after Install.
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	t.isBusy, t.nextPartIndex, t.usedAt = false, t.nextPartIndex+1, r.store.ReadMonotonic()
+	if t.wakeParts(1); hasEnded {
+		t.wakeParts(maxEarlyParts)
+		r.transfers = slices.DeleteFunc(r.transfers, func(other *transfer) bool { return other == t })
+	}
+}
+
+// abort ends the transfers that match and are not busy.
+func (r *snapshotReceiver) abort(matches func(*transfer) bool) {
+	var aborted []*transfer
+	r.mutex.Lock()
+	r.transfers = slices.DeleteFunc(r.transfers, func(t *transfer) bool {
+		isMatch := !t.isBusy && matches(t)
+		if isMatch {
+			t.wakeParts(maxEarlyParts)
+			aborted = append(aborted, t)
+		}
+		return isMatch
+	})
+	r.mutex.Unlock()
+	for _, t := range aborted {
+		t.staged.Abort()
+	}
+}
+
+// deferToRunningTransfer reports whether another live node is sending the replica that header is for. A change of leader then discards no progress.
+func (r *snapshotReceiver) deferToRunningTransfer(sender snapshotOrigin, header *wire.SnapshotHeader) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, t := range r.transfers {
+		isSameReplica := t.header.State.Shard.ShardId == header.State.Shard.ShardId && t.header.ToReplicaId == header.ToReplicaId
+		peer := r.store.peers.GetView().GetPeer(t.sender.node)
+		isAdvancing := peer.IsAlive() && peer.Boot == t.sender.boot && (t.isBusy || r.store.ReadMonotonic()-t.usedAt < transferIdleTimeout)
+		if isSameReplica && isAdvancing && t.sender.node != sender.node {
+			if sender.term > max(t.deferred.term, t.sender.term) && sender.term >= max(t.header.State.AppliedTerm, t.header.State.MinTerm) {
+				t.deferred = sender
+			}
+			return true
+		}
+	}
+	return false
+}
+
+// listLeaders returns the senders that wait for t as leaders, the newest last.
+func (r *snapshotReceiver) listLeaders(t *transfer) []snapshotOrigin {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.DeleteFunc([]snapshotOrigin{t.sender, t.deferred}, func(sender snapshotOrigin) bool { return sender.term == 0 })
+}
+
+func (r *snapshotReceiver) abortAll() { r.abort(func(*transfer) bool { return true }) }

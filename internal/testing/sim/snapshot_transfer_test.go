@@ -1,0 +1,69 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftproof/driftproof/internal/kvclient"
+)
+
+// missLargeShard returns a tenant whose shard has mebibyteCount MiB, and needs a snapshot on the last node. That stays cut off.
+func missLargeShard(c *Cluster, mebibyteCount int) kvclient.TenantInfo {
+	client, tenant, _ := createTenantWithKey(c)
+	waitForStoredVersions(c, tenant, "key", 1)
+	client.MustLead(tenant.ID, "key", c.Nodes[0])
+	c.Partition(c.Nodes[2])
+	for index := range 4 * mebibyteCount {
+		require.True(c, client.Write(tenant, fmt.Sprint(index), Write{PaddingBytes: 256 << 10}).IsServed())
+	}
+	client.MustPut(tenant, "last")
+	overwriteUntilTruncated(client, tenant)
+	return tenant
+}
+
+// startDistantCopy reconnects the last node with a delay, and returns once the first node has sent it a chunk.
+func startDistantCopy(c *Cluster, delay time.Duration) {
+	c.HealNetwork()
+	for _, node := range c.Nodes[:2] {
+		c.GetLink(node, c.Nodes[2]).Delay, c.GetLink(c.Nodes[2], node).Delay = delay, delay
+	}
+	c.WaitUntil("a chunk is sent", func() bool { return countSnapshotBytes(c.Nodes[0])+countSnapshotBytes(c.Nodes[1]) > 512<<10 })
+}
+
+func countSnapshotBytes(node *Node) uint64 {
+	return node.instance.components.Store.Stats().SnapshotBytesSent
+}
+
+func TestSnapshotHasSeveralChunksInFlight(t *testing.T) {
+	const chunkCount, roundTrip = 24, 80 * time.Millisecond
+	runScenario(t, makeTruncatingConfig(3), func(c *Cluster) {
+		tenant := missLargeShard(c, chunkCount)
+		startDistantCopy(c, roundTrip/2)
+		startedAt := c.now
+		waitForStoredVersions(c, tenant, "last", 1)
+		require.Less(c, c.now-startedAt, chunkCount/2*roundTrip)
+	})
+}
+
+func TestSnapshotSurvivesAFaultWithChunksInFlight(t *testing.T) {
+	for name, injectFault := range map[string]func(*Cluster){
+		"sender":   func(c *Cluster) { c.Nodes[0].CutPower(1); c.Nodes[0].Start() },
+		"receiver": func(c *Cluster) { c.Nodes[2].CutPower(1); c.Nodes[2].Start() },
+		"link":     func(c *Cluster) { c.Partition(c.Nodes[2]); c.Sleep(50 * time.Millisecond); c.HealNetwork() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, makeTruncatingConfig(3), func(c *Cluster) {
+				tenant := missLargeShard(c, 8)
+				startDistantCopy(c, 40*time.Millisecond)
+				c.WaitUntil("several chunks are sent", func() bool { return countSnapshotBytes(c.Nodes[0]) > 4<<20 })
+				require.Zero(c, countStoredVersions(c.Nodes[2], tenant, "last"))
+				injectFault(c)
+				c.WaitUntil("the nodes are open", func() bool { return c.Nodes[0].IsOpen() && c.Nodes[2].IsOpen() })
+				waitForStoredVersions(c, tenant, "last", 1)
+			})
+		})
+	}
+}
