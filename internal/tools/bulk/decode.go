@@ -12,7 +12,6 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
-	"github.com/driftproof/driftproof/client"
 	"github.com/driftproof/driftproof/internal/base/hlc"
 	"github.com/driftproof/driftproof/internal/tools/jsonlines"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -42,8 +41,6 @@ type recordDecoder struct {
 	// For a section of a file, precedingLines counts the lines before it, and endsEarly is set unless it is the last.
 	precedingLines int64
 	endsEarly      bool
-	// fields is a buffer for the checksum, which must not depend on the input's encoding.
-	fields []byte
 }
 
 func newRecordDecoder(input io.Reader) *recordDecoder {
@@ -65,13 +62,12 @@ func (d *recordDecoder) decodeWrite() (write Write, err error) {
 	}
 	err = decoded.convert(&write)
 	timestamp, _ := strconv.ParseUint(string(bytes.Trim(decoded.Timestamp, `"`)), 10, 64) // A record outside an export needs none.
-	found, _ := decodeMarkers(d.input.GetSuffix())
+	found, fields := decodeMarkers(d.input.GetText())
 	hasTimestamp := len(decoded.Timestamp) > 0 && decoded.Timestamp.Kind() != 'n'
 	if d.requiresMarkers && hasTimestamp && d.markers.startLine == 0 && found.formatVersion == 0 {
 		err = cmp.Or(err, errUnmarkedRecord)
 	}
-	d.fields = appendFields(d.fields[:0], client.Item{Key: write.Key, Value: write.Value, IsDeleted: write.IsDelete, ExpiresAt: write.ExpiresAt})
-	return write, cmp.Or(d.markers.checkRecord(found, write, d.fields, timestamp), err)
+	return write, cmp.Or(d.markers.checkRecord(found, write, fields, timestamp), err)
 }
 
 func (r *record) convert(write *Write) error {

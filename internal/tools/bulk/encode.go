@@ -50,7 +50,7 @@ func (e *exportEncoder) appendRetained(isLast bool) {
 	e.buffer = appendLineEnd(e.buffer, encodeMarkers(e.itemCount, e.checksum, isLast), e.retained.Timestamp)
 }
 
-// appendFields appends the part of item's line that precedes the markers. The checksums of exports depend on these bytes.
+// appendFields appends the part of item's line that precedes the markers.
 func appendFields(buffer []byte, item client.Item) []byte {
 	buffer = appendBytesField(append(buffer, '{'), "key", item.Key)
 	if item.IsDeleted {

@@ -107,7 +107,7 @@ type markerChecker struct {
 var errUnmarkedRecord = errors.New("the record has a timestamp, but follows no start marker, so the input may be only a part of an export: " +
 	"its first line is missing, or a tool has rewritten it. If it has all the records that you expect, pass --allow-unmarked")
 
-// checkRecord is called for each record in turn. fields is the record as appendFields encodes it.
+// checkRecord is called for each record in turn. fields is the text before its markers, as decodeMarkers returns it.
 func (c *markerChecker) checkRecord(found markers, write Write, fields []byte, timestamp uint64) error {
 	if found.formatVersion > FormatVersion {
 		return fmt.Errorf("the export has format version %d; this binary supports versions up to %d", found.formatVersion, FormatVersion)

@@ -3,6 +3,7 @@ package jsonlines
 
 import (
 	"bufio"
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -18,7 +19,6 @@ const (
 	MaxRecordBytes = 32 << 20
 	// BufferBytes is the length above which a line is read in parts.
 	BufferBytes   = 256 << 10
-	suffixBytes   = 128
 	recordExample = `{"key":"parcel/1","value":"shipped"}`
 )
 
@@ -39,7 +39,7 @@ func NewDecoder(input io.Reader) *Decoder {
 // DecodeRecord stores the next record in target, and returns the line where it starts, also with an error.
 // The error is io.EOF after the last record, and a *json.SemanticError if the record does not fit target.
 func (d *Decoder) DecodeRecord(target any) (line int64, err error) {
-	d.lines.recordBytes = 0
+	d.lines.recordBytes, d.lines.consumedBytes = 0, d.countDecodedBytes()
 	kind := d.decoder.PeekKind()
 	for ; (kind == '[' && d.decoder.StackDepth() == 0) || kind == ']'; kind = d.decoder.PeekKind() {
 		if _, err := d.decoder.ReadToken(); err != nil {
@@ -55,10 +55,14 @@ func (d *Decoder) DecodeRecord(target any) (line int64, err error) {
 	return line, d.describeError(err)
 }
 
-// GetSuffix returns input that ends with the last record's closing brace. It has at least 128 bytes, if the input had that many.
-func (d *Decoder) GetSuffix() []byte {
-	// The decoder reads only when it needs to, so the record ends within its last read.
-	return d.lines.recent[:len(d.lines.recent)-len(d.decoder.UnreadBuffer())]
+// GetText returns the UTF-8 text of the record that DecodeRecord has just stored. It is valid until the next call of that.
+func (d *Decoder) GetText() []byte {
+	return bytes.TrimLeft(d.lines.recent[d.lines.consumedBytes:d.countDecodedBytes()], " \t\r\n,[]")
+}
+
+// countDecodedBytes returns the length of the part of lines.recent that the decoder has passed.
+func (d *Decoder) countDecodedBytes() int {
+	return len(d.lines.recent) - len(d.decoder.UnreadBuffer())
 }
 
 // describeError replaces the library's text, which names its package and byte offsets. err may be nil.

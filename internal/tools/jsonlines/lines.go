@@ -16,8 +16,9 @@ type lineReader struct {
 	rest         []byte
 	line         int64
 	isWithinLine bool
-	// recent is the result of the last Read, after up to suffixBytes of the earlier ones.
-	recent []byte
+	// recent ends with the result of the last Read. The next one drops its first consumedBytes, which the consumer sets.
+	recent        []byte
+	consumedBytes int
 	// recordBytes counts the bytes since the consumer last reset it.
 	recordBytes int
 	// err follows rest. The input is not read again after it.
@@ -33,7 +34,10 @@ func (r *lineReader) Read(buffer []byte) (int, error) {
 	}
 	count := copy(buffer, r.rest)
 	r.rest = r.rest[count:]
-	r.recent = append(append(r.recent[:0], r.recent[max(len(r.recent)-suffixBytes, 0):]...), buffer[:count]...)
+	if r.consumedBytes > 0 {
+		r.recent, r.consumedBytes = append(r.recent[:0], r.recent[r.consumedBytes:]...), 0
+	}
+	r.recent = append(r.recent, buffer[:count]...)
 	return count, nil
 }
 
