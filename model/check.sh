@@ -32,6 +32,8 @@ list_cases() {
 	echo pass watch.pml
 	echo pass expiry.pml
 	echo pass retention.pml
+	echo pass declaration.pml
+	echo pass declaration.pml NODE_COUNT=4 COORDINATORS=6 TAKEOVER_NODES=0
 	echo pass transaction.pml
 	echo pass transaction.pml ATTEMPTS=2
 	if [[ $# == 1 ]]; then
@@ -40,6 +42,7 @@ list_cases() {
 		echo pass merge.pml MAX_REQUESTS=3
 		echo pass expiry.pml MAX_WRONG=3
 		echo pass retention.pml LAST_TIME=7
+		echo pass declaration.pml DECLARATION_COUNT=3 TAKEOVER_NODES=0
 		echo pass transaction.pml LAST_TIME=4
 		echo fail lease.pml MUTANT=FLOOR_NOT_LOGGED PROPERTY=CEILING MAX_TERM=3 REPLACED=2
 	fi
@@ -85,6 +88,10 @@ list_cases() {
 	for mutant in SNAPSHOT_OVER_LOGGED_SPLIT REMOVE_BEFORE_ESTABLISHMENT DESTROY_BEFORE_REPLAY RIGHT_HALF_BEFORE_LEFT; do
 		echo fail split.pml MUTANT=$mutant
 	done
+	for mutant in NO_APPROVAL NO_COORDINATOR_APPROVAL NO_REFUSAL NO_REFUSAL_IF_RESERVED NO_REINSTATEMENT NO_PROTECTION MERGE_BY_UNION RELEASE_ON_TIMEOUT; do
+		echo fail declaration.pml MUTANT=$mutant
+	done
+	echo fail declaration.pml MUTANT=REINSTATE_BY_MAJORITY NODE_COUNT=4 COORDINATORS=6 TAKEOVER_NODES=0
 	for mutant in NO_INQUIRY_ON_VOTE NO_INQUIRY_ON_REQUEST NO_REPEATED_RELEASE; do
 		echo fail release.pml MUTANT=$mutant
 	done

@@ -2563,6 +2563,8 @@ type NodeReport struct {
 	DelaysWrites bool `protobuf:"varint,121,opt,name=delays_writes,json=delaysWrites,proto3" json:"delays_writes,omitempty"`
 	// The IDs that the node knows to be lost, and that no ReportResponse.absent_nodes has listed.
 	LostNodeIds []uint64 `protobuf:"varint,80,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`
+	// The node's AbsentNodes.reinstated_node_ids.
+	ReinstatedNodeIds []uint64 `protobuf:"varint,84,rep,packed,name=reinstated_node_ids,json=reinstatedNodeIds,proto3" json:"reinstated_node_ids,omitempty"`
 	// The node is or has been a shard's sole voter, and its --join names no other node.
 	NeedsSeedsToGrow bool              `protobuf:"varint,81,opt,name=needs_seeds_to_grow,json=needsSeedsToGrow,proto3" json:"needs_seeds_to_grow,omitempty"`
 	WaitingReplicas  []*WaitingReplica `protobuf:"bytes,82,rep,name=waiting_replicas,json=waitingReplicas,proto3" json:"waiting_replicas,omitempty"`
@@ -2731,6 +2733,13 @@ func (x *NodeReport) GetDelaysWrites() bool {
 func (x *NodeReport) GetLostNodeIds() []uint64 {
 	if x != nil {
 		return x.LostNodeIds
+	}
+	return nil
+}
+
+func (x *NodeReport) GetReinstatedNodeIds() []uint64 {
+	if x != nil {
+		return x.ReinstatedNodeIds
 	}
 	return nil
 }
@@ -4265,7 +4274,7 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\f_learner_lag\"M\n" +
 	"\x0eLearnerProblem\x12\x14\n" +
 	"\x05cause\x18\x01 \x01(\tR\x05cause\x12%\n" +
-	"\x0eis_unreachable\x18\x02 \x01(\bR\risUnreachable\"\x8a\v\n" +
+	"\x0eis_unreachable\x18\x02 \x01(\bR\risUnreachable\"\xba\v\n" +
 	"\n" +
 	"NodeReport\x120\n" +
 	"\x04node\x18\x01 \x01(\v2\x1c.driftproof.internal.v1.NodeR\x04node\x12&\n" +
@@ -4286,7 +4295,8 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"catchingUp\x12-\n" +
 	"\x13caught_up_shard_ids\x18x \x03(\x04R\x10caughtUpShardIds\x12#\n" +
 	"\rdelays_writes\x18y \x01(\bR\fdelaysWrites\x12\"\n" +
-	"\rlost_node_ids\x18P \x03(\x04R\vlostNodeIds\x12-\n" +
+	"\rlost_node_ids\x18P \x03(\x04R\vlostNodeIds\x12.\n" +
+	"\x13reinstated_node_ids\x18T \x03(\x04R\x11reinstatedNodeIds\x12-\n" +
 	"\x13needs_seeds_to_grow\x18Q \x01(\bR\x10needsSeedsToGrow\x12Q\n" +
 	"\x10waiting_replicas\x18R \x03(\v2&.driftproof.internal.v1.WaitingReplicaR\x0fwaitingReplicas\x12(\n" +
 	"\x10lacks_third_node\x18S \x01(\bR\x0elacksThirdNode\x12\"\n" +

@@ -195,6 +195,8 @@ type Announcement struct {
 	Plan *BootstrapPlan `protobuf:"bytes,8,opt,name=plan,proto3" json:"plan,omitempty"`
 	// The sender's AbsentNodes.lost_node_ids.
 	LostNodeIds []uint64 `protobuf:"varint,80,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`
+	// The sender's AbsentNodes.reinstated_node_ids.
+	ReinstatedNodeIds []uint64 `protobuf:"varint,84,rep,packed,name=reinstated_node_ids,json=reinstatedNodeIds,proto3" json:"reinstated_node_ids,omitempty"`
 	// The sender's runs and observed syncs, while its store is open.
 	PeerRecord *PeerRecord `protobuf:"bytes,81,opt,name=peer_record,json=peerRecord,proto3" json:"peer_record,omitempty"`
 	// In an uninitialized node's response to an initializing one: its Identity.initiators.
@@ -294,6 +296,13 @@ func (x *Announcement) GetPlan() *BootstrapPlan {
 func (x *Announcement) GetLostNodeIds() []uint64 {
 	if x != nil {
 		return x.LostNodeIds
+	}
+	return nil
+}
+
+func (x *Announcement) GetReinstatedNodeIds() []uint64 {
+	if x != nil {
+		return x.ReinstatedNodeIds
 	}
 	return nil
 }
@@ -485,7 +494,7 @@ const file_internal_wire_membership_proto_rawDesc = "" +
 	"initiators\x12O\n" +
 	"\x0fcluster_version\x18F \x01(\v2&.driftproof.internal.v1.ClusterVersionR\x0eclusterVersionJ\x04\b\t\x10\n" +
 	"J\x04\b\n" +
-	"\x10\v\"\xb0\x04\n" +
+	"\x10\v\"\xe0\x04\n" +
 	"\fAnnouncement\x12'\n" +
 	"\x0fminimum_version\x18\x01 \x01(\rR\x0eminimumVersion\x124\n" +
 	"\x06sender\x18\x02 \x01(\v2\x1c.driftproof.internal.v1.NodeR\x06sender\x12\x1d\n" +
@@ -497,7 +506,8 @@ const file_internal_wire_membership_proto_rawDesc = "" +
 	"\n" +
 	"is_founder\x18\a \x01(\bR\tisFounder\x129\n" +
 	"\x04plan\x18\b \x01(\v2%.driftproof.internal.v1.BootstrapPlanR\x04plan\x12\"\n" +
-	"\rlost_node_ids\x18P \x03(\x04R\vlostNodeIds\x12C\n" +
+	"\rlost_node_ids\x18P \x03(\x04R\vlostNodeIds\x12.\n" +
+	"\x13reinstated_node_ids\x18T \x03(\x04R\x11reinstatedNodeIds\x12C\n" +
 	"\vpeer_record\x18Q \x01(\v2\".driftproof.internal.v1.PeerRecordR\n" +
 	"peerRecord\x12\x1e\n" +
 	"\n" +

@@ -27,7 +27,7 @@ const (
 type AbsentNodes struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	// No node exchanges frames with these again. The set only grows.
+	// No node exchanges frames with these again. An ID leaves the set only by a reinstatement.
 	LostNodeIds []uint64 `protobuf:"varint,2,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`
 	// The controller has retired these, or found them dead and moved all their replicas. Some may return.
 	InactiveNodeIds []uint64 `protobuf:"varint,3,rep,packed,name=inactive_node_ids,json=inactiveNodeIds,proto3" json:"inactive_node_ids,omitempty"`
@@ -36,8 +36,11 @@ type AbsentNodes struct {
 	NodeSequence uint64 `protobuf:"varint,5,opt,name=node_sequence,json=nodeSequence,proto3" json:"node_sequence,omitempty"`
 	// These are being decommissioned, and count in a clock check only while they run. The list has the version of inactive_node_ids.
 	LeavingNodeIds []uint64 `protobuf:"varint,6,rep,packed,name=leaving_node_ids,json=leavingNodeIds,proto3" json:"leaving_node_ids,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From cluster version 5, each ID once for each time that its pending declaration was canceled.
+	// A record that lists an ID less often is outdated for that ID.
+	ReinstatedNodeIds []uint64 `protobuf:"varint,7,rep,packed,name=reinstated_node_ids,json=reinstatedNodeIds,proto3" json:"reinstated_node_ids,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *AbsentNodes) Reset() {
@@ -112,6 +115,13 @@ func (x *AbsentNodes) GetLeavingNodeIds() []uint64 {
 	return nil
 }
 
+func (x *AbsentNodes) GetReinstatedNodeIds() []uint64 {
+	if x != nil {
+		return x.ReinstatedNodeIds
+	}
+	return nil
+}
+
 // Declaration is one attempt to declare nodes lost, between its last check and its announcement.
 type Declaration struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -124,8 +134,10 @@ type Declaration struct {
 	ApproverIds []uint64 `protobuf:"varint,4,rep,packed,name=approver_ids,json=approverIds,proto3" json:"approver_ids,omitempty"`
 	// Set with approver_ids. If it is one of them, it has stored the approval before any other.
 	CoordinatorId uint64 `protobuf:"varint,5,opt,name=coordinator_id,json=coordinatorId,proto3" json:"coordinator_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The AbsentNodes.reinstated_node_ids that it results in, for its lost IDs and for those whose pending declarations it cancels.
+	ReinstatedNodeIds []uint64 `protobuf:"varint,6,rep,packed,name=reinstated_node_ids,json=reinstatedNodeIds,proto3" json:"reinstated_node_ids,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Declaration) Reset() {
@@ -193,6 +205,13 @@ func (x *Declaration) GetCoordinatorId() uint64 {
 	return 0
 }
 
+func (x *Declaration) GetReinstatedNodeIds() []uint64 {
+	if x != nil {
+		return x.ReinstatedNodeIds
+	}
+	return nil
+}
+
 // Reservations is a node's durable record of the declarations that are reserved on it.
 type Reservations struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -245,11 +264,16 @@ type InspectionRequest struct {
 	LostNodeIds []uint64 `protobuf:"varint,2,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`
 	// The node lists this in its answers until it is released, or has expired. With approver_ids,
 	// it replaces the reservation of its ID if the node still has that, and does not expire.
+	// Meanwhile the node refuses the named nodes, or all nodes if it is named itself.
 	Reservation *Declaration `protobuf:"bytes,4,opt,name=reservation,proto3" json:"reservation,omitempty"`
 	// The Declaration.id to release, or 0.
 	ReleasedId uint64 `protobuf:"fixed64,5,opt,name=released_id,json=releasedId,proto3" json:"released_id,omitempty"`
 	// If it is unset, the answer has all replicas.
-	Cursor        *ReplicaCursor `protobuf:"bytes,6,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Cursor *ReplicaCursor `protobuf:"bytes,6,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// The AbsentNodes.reinstated_node_ids that belong to lost_node_ids.
+	ReinstatedNodeIds []uint64 `protobuf:"varint,7,rep,packed,name=reinstated_node_ids,json=reinstatedNodeIds,proto3" json:"reinstated_node_ids,omitempty"`
+	// The Declaration.id to release unless the node has approved it, or 0.
+	WithdrawnId   uint64 `protobuf:"fixed64,8,opt,name=withdrawn_id,json=withdrawnId,proto3" json:"withdrawn_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -310,6 +334,20 @@ func (x *InspectionRequest) GetCursor() *ReplicaCursor {
 		return x.Cursor
 	}
 	return nil
+}
+
+func (x *InspectionRequest) GetReinstatedNodeIds() []uint64 {
+	if x != nil {
+		return x.ReinstatedNodeIds
+	}
+	return nil
+}
+
+func (x *InspectionRequest) GetWithdrawnId() uint64 {
+	if x != nil {
+		return x.WithdrawnId
+	}
+	return 0
 }
 
 // WaitingReplica is a restarted replica that needs the answer of a silent member. A sole voter awaits its own node.
@@ -448,7 +486,7 @@ var File_internal_wire_recovery_proto protoreflect.FileDescriptor
 
 const file_internal_wire_recovery_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/wire/recovery.proto\x12\x16driftproof.internal.v1\x1a\x1binternal/wire/rebuild.proto\"\xe1\x01\n" +
+	"\x1cinternal/wire/recovery.proto\x12\x16driftproof.internal.v1\x1a\x1binternal/wire/rebuild.proto\"\x91\x02\n" +
 	"\vAbsentNodes\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\"\n" +
@@ -456,21 +494,25 @@ const file_internal_wire_recovery_proto_rawDesc = "" +
 	"\x11inactive_node_ids\x18\x03 \x03(\x04R\x0finactiveNodeIds\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12#\n" +
 	"\rnode_sequence\x18\x05 \x01(\x04R\fnodeSequence\x12(\n" +
-	"\x10leaving_node_ids\x18\x06 \x03(\x04R\x0eleavingNodeIds\"\xb9\x01\n" +
+	"\x10leaving_node_ids\x18\x06 \x03(\x04R\x0eleavingNodeIds\x12.\n" +
+	"\x13reinstated_node_ids\x18\a \x03(\x04R\x11reinstatedNodeIds\"\xe9\x01\n" +
 	"\vDeclaration\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\"\n" +
 	"\rlost_node_ids\x18\x02 \x03(\x04R\vlostNodeIds\x12,\n" +
 	"\x12rebuilding_node_id\x18\x03 \x01(\x04R\x10rebuildingNodeId\x12!\n" +
 	"\fapprover_ids\x18\x04 \x03(\x04R\vapproverIds\x12%\n" +
-	"\x0ecoordinator_id\x18\x05 \x01(\x04R\rcoordinatorId\"W\n" +
+	"\x0ecoordinator_id\x18\x05 \x01(\x04R\rcoordinatorId\x12.\n" +
+	"\x13reinstated_node_ids\x18\x06 \x03(\x04R\x11reinstatedNodeIds\"W\n" +
 	"\fReservations\x12G\n" +
-	"\fdeclarations\x18\x01 \x03(\v2#.driftproof.internal.v1.DeclarationR\fdeclarations\"\xea\x01\n" +
+	"\fdeclarations\x18\x01 \x03(\v2#.driftproof.internal.v1.DeclarationR\fdeclarations\"\xbd\x02\n" +
 	"\x11InspectionRequest\x12\"\n" +
 	"\rlost_node_ids\x18\x02 \x03(\x04R\vlostNodeIds\x12E\n" +
 	"\vreservation\x18\x04 \x01(\v2#.driftproof.internal.v1.DeclarationR\vreservation\x12\x1f\n" +
 	"\vreleased_id\x18\x05 \x01(\x06R\n" +
 	"releasedId\x12=\n" +
-	"\x06cursor\x18\x06 \x01(\v2%.driftproof.internal.v1.ReplicaCursorR\x06cursorJ\x04\b\x01\x10\x02J\x04\b\x03\x10\x04\"S\n" +
+	"\x06cursor\x18\x06 \x01(\v2%.driftproof.internal.v1.ReplicaCursorR\x06cursor\x12.\n" +
+	"\x13reinstated_node_ids\x18\a \x03(\x04R\x11reinstatedNodeIds\x12!\n" +
+	"\fwithdrawn_id\x18\b \x01(\x06R\vwithdrawnIdJ\x04\b\x01\x10\x02J\x04\b\x03\x10\x04\"S\n" +
 	"\x0eWaitingReplica\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12&\n" +
 	"\x0fawaited_node_id\x18\x02 \x01(\x04R\rawaitedNodeId\"\x90\x01\n" +

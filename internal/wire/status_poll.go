@@ -1,12 +1,18 @@
 package wire
 
-import "slices"
+import (
+	"fmt"
+	"slices"
+)
 
 // ListDeclaredIDs returns the nodes that the sender knows to be lost, or that a reserved declaration names. r may be nil.
 func (r *NodeReport) ListDeclaredIDs() []uint64 {
 	ids := slices.Clone(r.GetLostNodeIds())
 	for _, declaration := range r.GetDeclarations() {
-		ids = append(ids, declaration.LostNodeIds...)
+		// A named node holds only a notice, which outlasts the declaration.
+		if !slices.Contains(declaration.LostNodeIds, r.Node.GetId()) {
+			ids = append(ids, declaration.LostNodeIds...)
+		}
 	}
 	return ids
 }
@@ -37,4 +43,13 @@ func (h HeldDescriptors) Find(shard *Descriptor, member *Replica) *Descriptor {
 func (d *Descriptor) isSplitFrom(parent *Descriptor) bool {
 	start := d.Span().Start
 	return parent.ShardId != d.ShardId && parent.Generation < d.Generation && parent.Span().Contains(start.Tenant(), start.UserKey())
+}
+
+// IsApproved reports whether the declaration's last check has passed. d may be nil.
+func (d *Declaration) IsApproved() bool { return len(d.GetApproverIds()) > 0 }
+
+// DescribePending returns the status's warning about a declaration that awaits a silent approver.
+func (d *Declaration) DescribePending() string {
+	return fmt.Sprintf("the declaration of nodes %v as lost is pending, and they cannot serve until it ends: start the other nodes that are down, "+
+		"or repeat the command while the named nodes are off, or start those and declare the silent node lost", d.LostNodeIds)
 }

@@ -33,6 +33,6 @@ Two kinds of silent approver do not block the declaration:
 **Cost.** If any node fails between the second and third rounds, the command reports `outcome_unknown`. A repeat does not need that node.
 Until it returns or is declared lost, other declarations do not count the named node.
 
-**Limits.** The argument assumes that the shard's voters have not moved to nodes that were absent in the second round, and that an approver's refusal does not race with its own declaration as lost. It has no Spin model.
+**Limits.** The argument assumes that the shard's voters have not moved to nodes that were absent in the second round, and that an approver's refusal does not race with its own declaration as lost. The [later design](../decisions/pending-declarations.md) has a Spin model, and no longer skips a lost approver.
 
 **Test.** `TestPartialApprovalDoesNotOutlastASecondDeclaration`, on four and seven nodes. Both cases failed before the fix.

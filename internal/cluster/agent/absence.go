@@ -13,15 +13,15 @@ func (a *Agent) applyAbsentNodes(absent *wire.AbsentNodes) {
 	}
 }
 
-// listUnstoredLostNodes returns the IDs that this node knows to be lost, and the catalog may not.
-func (a *Agent) listUnstoredLostNodes() (ids []uint64) {
+// addLosses adds the IDs that this node knows to be lost, and the catalog may not.
+func (a *Agent) addLosses(report *wire.NodeReport) {
 	if a.config.GetAbsentNodes == nil {
-		return nil
+		return
 	}
-	for _, id := range a.config.GetAbsentNodes().GetLostNodeIds() {
+	absent := a.config.GetAbsentNodes()
+	for _, id := range absent.GetLostNodeIds() {
 		if _, isStored := slices.BinarySearch(a.storedLostIDs, id); !isStored {
-			ids = append(ids, id)
+			report.LostNodeIds, report.ReinstatedNodeIds = append(report.LostNodeIds, id), absent.ReinstatedNodeIds
 		}
 	}
-	return ids
 }

@@ -385,7 +385,8 @@ func (a *Agent) BuildReport() *wire.NodeReport {
 	a.addServedShards(report, replicas)
 	a.addRecoveryState(report, replicas)
 	report.WaitingReplicas = listWaitingReplicas(replicas)
-	report.LostNodeIds, report.NeedsSeedsToGrow = a.listUnstoredLostNodes(), a.config.NeedsSeedsToGrow != nil && a.config.NeedsSeedsToGrow()
+	a.addLosses(report)
+	report.NeedsSeedsToGrow = a.config.NeedsSeedsToGrow != nil && a.config.NeedsSeedsToGrow()
 	report.LacksThirdNode = a.config.LacksThirdNode != nil && a.config.LacksThirdNode()
 	if a.config.VersionGate != nil {
 		report.ClusterVersion = wire.EncodeClusterVersion(a.config.VersionGate())

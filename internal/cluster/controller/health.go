@@ -67,6 +67,9 @@ func (s *shardEntry) summarize() *wire.ShardSummary {
 func (s *termState) summarizeNodes(now time.Time) status.Summary {
 	current := s.cluster.summarizeNodes(now)
 	current.Warnings = append(current.Warnings, s.listStandaloneWarnings(now)...)
+	if s.config.ListWarnings != nil {
+		current.Warnings = append(current.Warnings, s.config.ListWarnings()...)
+	}
 	_, backupWarnings := s.backup.GetSummary()
 	current.Warnings = append(current.Warnings, backupWarnings...)
 	current.Traffic.UnixMs = s.config.Clock.Read().Timestamp().Time().UnixMilli()

@@ -209,7 +209,11 @@ func (s *termState) applyReport(ctx context.Context, report *wire.NodeReport) (*
 			return nil, err
 		}
 	}
-	if err := s.storeLostNodes(ctx, report.LostNodeIds); err != nil {
+	lostIDs := report.LostNodeIds
+	if s.config.MergeLosses != nil {
+		lostIDs = s.config.MergeLosses(report)
+	}
+	if err := s.storeLostNodes(ctx, lostIDs); err != nil {
 		return nil, err
 	}
 	now := s.config.Runtime.Now()

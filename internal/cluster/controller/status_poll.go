@@ -13,13 +13,21 @@ import (
 type StatusPoll struct {
 	cluster *cluster
 	takenAt time.Time
+	// warnings describes the pending declarations.
+	warnings []string
 }
 
 // NewStatusPoll takes the address book, and for each of its nodes the answer or nil.
 func NewStatusPoll(clusterID string, nodes []*wire.Node, reports []*wire.NodeReport, now time.Time) *StatusPoll {
 	stored, isLost := storedState{clusterID: clusterID}, map[uint64]bool{}
 	loss := &lossState{held: wire.HeldDescriptors{}, isDeclared: map[uint64]bool{}}
+	var warnings []string
 	for _, report := range reports {
+		for _, declaration := range report.GetDeclarations() {
+			if declaration.IsApproved() {
+				warnings = append(warnings, declaration.DescribePending())
+			}
+		}
 		for _, id := range report.GetLostNodeIds() {
 			isLost[id] = true
 		}
@@ -41,7 +49,7 @@ func NewStatusPoll(clusterID string, nodes []*wire.Node, reports []*wire.NodeRep
 		}
 	}
 	loss.hasGaps, c.lossState = c.shards.countGaps() > 0, loss
-	return &StatusPoll{cluster: c, takenAt: now}
+	return &StatusPoll{cluster: c, takenAt: now, warnings: slices.Compact(slices.Sorted(slices.Values(warnings)))}
 }
 
 // AddDirectory adds the descriptors that are newer than those of the nodes that have answered.
@@ -65,15 +73,15 @@ func (e *lossState) canCount(shard *wire.Descriptor, member *wire.Replica) bool 
 	return e == nil || (!e.isDeclared[member.NodeId] && e.held.Find(shard, member) != nil)
 }
 
-// GetStatus returns nil unless the catalog is unavailable and some shard waits after a restart.
+// GetStatus returns nil unless the catalog is unavailable and some shard waits after a restart or a declaration is pending.
 func (s *StatusPoll) GetStatus() *wire.ClusterStatus {
 	c := s.cluster
 	result := c.getStatus(s.takenAt)
-	if shard := c.shardsByID[keyspace.CatalogShard]; len(result.RecoveryWaits) == 0 || (shard != nil && c.isServing(shard, s.takenAt)) {
+	if shard := c.shardsByID[keyspace.CatalogShard]; len(result.RecoveryWaits)+len(s.warnings) == 0 || (shard != nil && c.isServing(shard, s.takenAt)) {
 		return nil
 	}
 	result.CatalogUnavailable, result.Health = true, &wire.ClusterHealth{
-		Warnings:          []string{"the catalog is unavailable: this status holds only the nodes and shards, as one node has found them"},
+		Warnings:          append([]string{"the catalog is unavailable: this status holds only the nodes and shards, as one node has found them"}, s.warnings...),
 		UnavailableShards: result.Health.UnavailableShards,
 	}
 	status.AssessHealth(result)

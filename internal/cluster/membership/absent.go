@@ -11,8 +11,8 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// A node ID is lost once an operator, or the node that has quarantined its data, has declared it so. The set of
-// lost IDs only grows, so copies merge by union in any order. It spreads by every announcement, which needs no
+// A node ID is lost once an operator, or the node that has quarantined its data, has declared it so. Records of
+// losses merge in any order (wire.LossRanks). They spread by every announcement, which needs no
 // catalog, and by the reports to the controller. A node that waits for a peer keeps exchanging, and so learns it.
 
 // IsLost reports whether this node has durably recorded that node is permanently lost. It takes no lock, and does not allocate.
@@ -44,17 +44,42 @@ func (m *Manager) listActivePeers() []*wire.Node {
 	return slices.DeleteFunc(m.ListActiveNodes(), func(node *wire.Node) bool { return node.Id == self })
 }
 
-// AddLostNodes makes Run store ids as lost and pass them on. It does not block.
+// AddLostNodes makes Run store ids as lost and pass them on, whatever their reinstatements. It does not block.
 func (m *Manager) AddLostNodes(ids []uint64) {
-	m.mutex.Lock()
-	hasNewID := slices.ContainsFunc(ids, func(id uint64) bool { return !containsID(m.lostIDs, id) })
-	if hasNewID {
-		m.lostIDs = slices.Compact(slices.Sorted(slices.Values(slices.Concat(m.lostIDs, ids))))
+	m.MergeLosses(&wire.AbsentNodes{LostNodeIds: ids, ReinstatedNodeIds: m.config.Storage.GetAbsentNodes().GetReinstatedNodeIds()})
+}
+
+// MergeLosses makes Run store record and pass it on, and returns the lost IDs of record that it has accepted. It does not block.
+// It ignores a loss that a reserved declaration would supersede, since that one's coordinator relies on this node not having it.
+func (m *Manager) MergeLosses(record wire.LossRecord) (acceptedIDs []uint64) {
+	received, reserved := wire.RankLosses(record), wire.LossRanks{}
+	if len(received) == 0 {
+		return nil
 	}
+	m.mutex.Lock()
+	if m.config.ListReservations != nil {
+		reserved = wire.RankLosses(m.config.ListReservations()...)
+	}
+	for _, id := range record.GetLostNodeIds() {
+		if received[id] >= max(reserved[id], m.losses[id]) {
+			acceptedIDs = append(acceptedIDs, id)
+		} else {
+			delete(received, id)
+		}
+	}
+	hasChanged := m.losses.Merge(received)
 	m.mutex.Unlock()
-	if hasNewID {
+	if hasChanged {
 		m.absenceChanged.notify()
 	}
+	return acceptedIDs
+}
+
+// AreLossesSaved reports whether all that MergeLosses has accepted is durable.
+func (m *Manager) AreLossesSaved() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return wire.RankLosses(m.config.Storage.GetAbsentNodes()).Includes(m.losses)
 }
 
 // LearnAbsentNodes takes the controller's record, and keeps references into it. It does not block.
@@ -100,13 +125,15 @@ func (m *Manager) saveAbsentNodes(ctx context.Context) error {
 	for storage := m.config.Storage; ; {
 		m.mutex.Lock()
 		current := &wire.AbsentNodes{
-			ClusterId: storage.Identity().ClusterId, LostNodeIds: m.lostIDs, LeavingNodeIds: m.inactive.GetLeavingNodeIds(),
+			ClusterId: storage.Identity().ClusterId, LeavingNodeIds: m.inactive.GetLeavingNodeIds(),
 			InactiveNodeIds: m.inactive.GetInactiveNodeIds(), Epoch: m.inactive.GetEpoch(), NodeSequence: m.inactive.GetNodeSequence(),
 		}
+		current.LostNodeIds, current.ReinstatedNodeIds = m.losses.Encode()
 		m.mutex.Unlock()
 		addedIDs := slices.DeleteFunc(slices.Clone(current.LostNodeIds), func(id uint64) bool { return m.IsLost(keyspace.NodeID(id)) })
 		saved := storage.GetAbsentNodes()
-		if len(addedIDs) > 0 || !slices.Equal(current.InactiveNodeIds, saved.GetInactiveNodeIds()) ||
+		hasReinstated := len(current.ReinstatedNodeIds) > len(saved.GetReinstatedNodeIds())
+		if len(addedIDs) > 0 || hasReinstated || !slices.Equal(current.InactiveNodeIds, saved.GetInactiveNodeIds()) ||
 			!slices.Equal(current.LeavingNodeIds, saved.GetLeavingNodeIds()) || compareAbsenceVersions(current, saved) != 0 {
 			if err := storage.SaveAbsentNodes(current); err != nil {
 				return fmt.Errorf("save the IDs of the absent nodes: %w", err)
@@ -114,6 +141,10 @@ func (m *Manager) saveAbsentNodes(ctx context.Context) error {
 		}
 		if len(addedIDs) > 0 {
 			m.config.Logger.Info("recorded nodes as lost", "lost_node_ids", addedIDs)
+			m.RequestRefresh()
+		}
+		if hasReinstated {
+			m.config.Logger.Info("canceled the pending declaration of nodes", "reinstated_node_ids", current.ReinstatedNodeIds)
 			m.RequestRefresh()
 		}
 		if err := m.absenceChanged.wait(ctx, time.Hour); err != nil {

@@ -62,7 +62,8 @@ func (m *Manager) makeAnnouncement() *wire.Announcement {
 	}
 	if identity.ClusterId != "" {
 		announcement.Nodes = m.config.Router.ListNodes()
-		announcement.LostNodeIds = m.config.Storage.GetAbsentNodes().GetLostNodeIds()
+		absent := m.config.Storage.GetAbsentNodes()
+		announcement.LostNodeIds, announcement.ReinstatedNodeIds = absent.GetLostNodeIds(), absent.GetReinstatedNodeIds()
 		announcement.AbsentNodes = m.getInactiveNodes()
 		announcement.PeerRecord = m.config.MakePeerRecord()
 	}
@@ -79,7 +80,7 @@ func (m *Manager) mergeAnnouncement(clusterID string, announcement *wire.Announc
 	if isAdmitted = m.admitAnnouncement(announcement); isAdmitted {
 		m.mergeInactiveNodes(announcement.AbsentNodes)
 		m.config.Router.Learn(&wire.Directory{ClusterId: clusterID, Nodes: announcement.Nodes})
-		m.AddLostNodes(announcement.LostNodeIds)
+		m.MergeLosses(announcement)
 	}
 	return isAdmitted
 }

@@ -77,6 +77,8 @@ type Config struct {
 	Logger    *slog.Logger
 	// MakePeerRecord returns the node's runs and observed syncs, or nil while its store is not open.
 	MakePeerRecord func() *wire.PeerRecord
+	// ListReservations, if not nil, returns the declarations that the node holds. It must not call the Manager.
+	ListReservations func() []*wire.Declaration
 }
 
 // Manager is one node's side of the protocol. One task calls Discover and then Join; the other methods
@@ -87,7 +89,7 @@ type Manager struct {
 	pollRequested notifier
 	// discovered is set once the cluster ID is durable and the router has it.
 	discovered task.Signal
-	// absenceChanged is notified after a change of lostIDs or inactive.
+	// absenceChanged is notified after a change of losses or inactive.
 	absenceChanged notifier
 	// isStandalone is set if ownAddresses contains every seed.
 	isStandalone atomic.Bool
@@ -116,8 +118,8 @@ type Manager struct {
 	pendingMoves []move
 	// lookupCounts counts the calls of ResolveAddress since the last round.
 	lookupCounts map[keyspace.NodeID]int
-	// lostIDs, and the inactive IDs and version of inactive, are the next wire.AbsentNodes to be stored. Both are immutable.
-	lostIDs  []uint64
+	// losses, and the inactive IDs and version of inactive, are the next wire.AbsentNodes to be stored. inactive is immutable.
+	losses   wire.LossRanks
 	inactive *wire.AbsentNodes
 	// joinRefusal is the error of the last attempt of Join if only an operator can remove its cause, and otherwise nil.
 	joinRefusal error
@@ -138,7 +140,7 @@ func New(config Config) *Manager {
 		pollRequested:  notifier{runtime: config.Runtime},
 		absenceChanged: notifier{runtime: config.Runtime},
 		moveQueued:     notifier{runtime: config.Runtime},
-		lostIDs:        config.Storage.GetAbsentNodes().GetLostNodeIds(),
+		losses:         wire.RankLosses(config.Storage.GetAbsentNodes()),
 		inactive:       config.Storage.GetAbsentNodes(),
 		discovered:     config.Runtime.NewSignal(),
 		lookupCounts:   make(map[keyspace.NodeID]int),

@@ -1,9 +1,9 @@
 package core
 
-// A recorded loss is permanent, and spreads whenever its holder returns. If only nodes that then fail had it, the others would
-// let their reservations expire and rely on the named node again, and lose it at some later moment. So no node records a loss
-// until all nodes that reserved it have stored its approval, the coordinator first. An approval does not expire. Its holder completes
-// the declaration in place of a failed coordinator, or releases it once a reservation has expired, since no node can then record the loss.
+// A recorded loss spreads whenever its holder returns. If only nodes that then fail had it, the others would let their reservations
+// expire and rely on the named node again, and lose it at some later moment. So no node records a loss until all nodes that reserved
+// it have stored its approval, the coordinator first. An approval does not expire. If the coordinator fails, a holder withdraws the
+// reservations that are not approved, and records the loss if there were none. model/declaration.pml checks this.
 
 import (
 	"context"
@@ -11,13 +11,12 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/base/clusterversion"
+	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // An approver leaves a declaration to its coordinator for takeoverDelay, and to each earlier approver for takeoverSpacing.
-const takeoverDelay, takeoverSpacing = 5 * time.Second, time.Second
-
-func isApproved(declaration *wire.Declaration) bool { return len(declaration.GetApproverIds()) > 0 }
+const takeoverDelay, takeoverSpacing = storageRetryPeriod, time.Second
 
 // approve runs the third round.
 func (d *declaration) approve(ctx context.Context) error {
@@ -31,7 +30,7 @@ func (d *declaration) approve(ctx context.Context) error {
 			approved.ApproverIds = append(approved.ApproverIds, report.Node.Id)
 		}
 	}
-	return d.node.collectApprovals(ctx, approved)
+	return d.node.collectApprovals(ctx, approved, &wire.InspectionRequest{Reservation: approved})
 }
 
 func findDeclaration(declarations []*wire.Declaration, id uint64) *wire.Declaration {
@@ -41,10 +40,10 @@ func findDeclaration(declarations []*wire.Declaration, id uint64) *wire.Declarat
 	return nil
 }
 
-// requestApprovals returns the answers by node ID. This node stores its own approval before it asks the others,
+// requestApprovals returns the answers by node ID. This node applies request before it asks the others,
 // unless it is no approver, as while it joins. It then holds no replica that a check has counted.
-func (n *Node) requestApprovals(ctx context.Context, others []*wire.Node, approved *wire.Declaration) map[uint64]*wire.NodeReport {
-	request, reports := &wire.InspectionRequest{Reservation: approved}, map[uint64]*wire.NodeReport{}
+func (n *Node) requestApprovals(ctx context.Context, others []*wire.Node, approved *wire.Declaration, request *wire.InspectionRequest) map[uint64]*wire.NodeReport {
+	reports := map[uint64]*wire.NodeReport{}
 	if self := n.directory.Identity().NodeId; slices.Contains(approved.ApproverIds, self) {
 		storageCtx, cancel := n.config.Runtime.WithTimeout(ctx, storageRetryPeriod)
 		defer cancel()
@@ -59,43 +58,52 @@ func (n *Node) requestApprovals(ctx context.Context, others []*wire.Node, approv
 	return reports
 }
 
-// collectApprovals returns nil if the loss may be recorded. After CODE_UNAVAILABLE it never will be.
-func (n *Node) collectApprovals(ctx context.Context, approved *wire.Declaration) error {
-	self, approverIDs := n.directory.Identity().NodeId, n.excludeLostIDs(approved.ApproverIds)
-	nodes := slices.DeleteFunc(n.router.ListNodes(), func(node *wire.Node) bool { return node.Id == self || !slices.Contains(approverIDs, node.Id) })
-	reports := n.requestApprovals(ctx, nodes, approved)
+// collectApprovals sends request to the approvers, and returns nil if the loss may be recorded. After CODE_UNAVAILABLE it never will be.
+func (n *Node) collectApprovals(ctx context.Context, approved *wire.Declaration, request *wire.InspectionRequest) error {
+	self := n.directory.Identity().NodeId
+	listNodes := func(ids []uint64) []*wire.Node {
+		return slices.DeleteFunc(n.router.ListNodes(), func(node *wire.Node) bool { return node.Id == self || !slices.Contains(ids, node.Id) })
+	}
+	reports := n.requestApprovals(ctx, listNodes(approved.ApproverIds), approved, request)
 	var missingIDs []uint64
 	hasExpired := false
 	for _, id := range approved.ApproverIds {
-		if containsAll(reports[id].GetLostNodeIds(), approved.LostNodeIds) {
+		if includesDeclaration(reports[id], approved) {
+			n.membership.MergeLosses(reports[id])
 			return nil
 		}
-		if held := findDeclaration(reports[id].GetDeclarations(), approved.Id); !isApproved(held) {
+		if held := findDeclaration(reports[id].GetDeclarations(), approved.Id); !held.IsApproved() {
 			missingIDs, hasExpired = append(missingIDs, id), hasExpired || (reports[id] != nil && held == nil)
 		}
 	}
-	if hasExpired {
+	switch {
+	case hasExpired:
 		release := &wire.InspectionRequest{ReleasedId: approved.Id}
-		n.declarations.update(release, n.config.Runtime.Now())
-		n.inspectNodes(ctx, nodes, release, 0)
+		n.updateReservations(release)
+		n.inspectNodes(ctx, listNodes(slices.Concat(approved.ApproverIds, approved.LostNodeIds)), release, 0)
 		return wire.Errorf(wire.Code_CODE_UNAVAILABLE, "a reservation of the declaration has expired")
-	}
 	// The coordinator has approved first, and releases its approval only after another node's refusal.
-	if self != approved.CoordinatorId && slices.Equal(missingIDs, []uint64{approved.CoordinatorId}) {
+	case len(missingIDs) == 0 || (self != approved.CoordinatorId && slices.Equal(missingIDs, []uint64{approved.CoordinatorId})):
 		return nil
 	}
-	// A node that is lost or inactive counts for no other declaration.
-	inactiveIDs := n.directory.GetAbsentNodes().GetInactiveNodeIds()
-	for _, id := range missingIDs {
-		if id == self || (slices.Contains(approverIDs, id) && !slices.Contains(inactiveIDs, id)) {
-			return wire.Errorf(wire.Code_CODE_OUTCOME_UNKNOWN, "node %d has not approved the declaration, which may take effect once it does", id)
-		}
-	}
-	return nil
+	return wire.Errorf(wire.Code_CODE_OUTCOME_UNKNOWN,
+		"node %d has not confirmed its approval, so the declaration is pending, and nodes %v cannot serve until it ends", missingIDs[0], approved.LostNodeIds)
 }
 
 func containsAll(ids, required []uint64) bool {
 	return !slices.ContainsFunc(required, func(id uint64) bool { return !slices.Contains(ids, id) })
+}
+
+// hasEndedElsewhere asks one random approver. A node that has missed the release would otherwise refuse the named nodes
+// until its takeover, which takes minutes in a large cluster.
+func (n *Node) hasEndedElsewhere(ctx context.Context, held *wire.Declaration) bool {
+	id := held.ApproverIds[n.config.Runtime.Uint64()%uint64(len(held.ApproverIds))]
+	address, isKnown := n.router.FindAddress(keyspace.NodeID(id))
+	if !isKnown {
+		return false
+	}
+	report := n.inspectNode(ctx, &wire.Node{Id: id, Address: address}, &wire.InspectionRequest{}, 0)
+	return report != nil && findDeclaration(report.Declarations, held.Id) == nil
 }
 
 // completeDeclarations ends each declaration that this node has approved, until ctx is done.
@@ -105,16 +113,13 @@ func (n *Node) completeDeclarations(ctx context.Context) error {
 		for _, held := range n.listReservations() {
 			delay := takeoverDelay + time.Duration(slices.Index(held.ApproverIds, n.directory.Identity().NodeId))*takeoverSpacing
 			switch takeoverAt, isScheduled := takeoverTimes[held.Id]; {
-			// A rebuild on this node needs its reservation until it ends.
-			case !isApproved(held) || held.RebuildingNodeId == n.directory.Identity().NodeId:
-			case len(n.excludeLostIDs(held.LostNodeIds)) == 0:
-				n.declarations.update(&wire.InspectionRequest{ReleasedId: held.Id}, runtime.Now())
+			case !held.IsApproved() || held.RebuildingNodeId == n.directory.Identity().NodeId:
 			case !isScheduled:
 				takeoverTimes[held.Id] = runtime.Now().Add(delay)
-			case runtime.Now().After(takeoverAt):
+			case runtime.Now().After(takeoverAt) || n.hasEndedElsewhere(ctx, held):
 				delete(takeoverTimes, held.Id)
-				if n.collectApprovals(ctx, held) == nil {
-					(&declaration{node: n}).announceLost(ctx, held.LostNodeIds, "the declaration's coordinator has not completed it")
+				if n.collectApprovals(ctx, held, &wire.InspectionRequest{WithdrawnId: held.Id}) == nil && len(n.membership.MergeLosses(held)) > 0 {
+					(&declaration{Declaration: held, node: n}).announceLost(ctx, "the declaration's coordinator has not completed it")
 				}
 			}
 		}

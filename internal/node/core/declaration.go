@@ -5,96 +5,13 @@ package core
 // need a majority of one shard meet on some node in their second rounds, and the later one does not count the earlier one's nodes.
 
 import (
+	"cmp"
 	"context"
-	"fmt"
 	"slices"
-	"sync"
-	"time"
 
 	"github.com/driftproof/driftproof/internal/base/task"
 	"github.com/driftproof/driftproof/internal/wire"
 )
-
-// reservationLifetime is how long a declaration whose coordinator has failed restricts others. It exceeds rebuildTimeout.
-const reservationLifetime = time.Minute
-
-// declarationTable holds the declarations that are reserved on this node. A reservation is durable before its answer.
-type declarationTable struct {
-	mutex        sync.Mutex
-	reservations []reservation
-}
-
-type reservation struct {
-	declaration *wire.Declaration
-	expiresAt   time.Time
-	// isRestored means that the checks predate this process by an unknown time, in which the named nodes may have returned.
-	isRestored bool
-}
-
-// update applies the reservation and the release of request, and returns the reserved declarations.
-func (t *declarationTable) update(request *wire.InspectionRequest, now time.Time) (declarations []*wire.Declaration) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.reservations = slices.DeleteFunc(t.reservations, func(other reservation) bool {
-		return (now.After(other.expiresAt) && !isApproved(other.declaration)) || other.declaration.Id == request.ReleasedId
-	})
-	if requested := request.Reservation; requested != nil {
-		switch index := slices.IndexFunc(t.reservations, func(other reservation) bool { return other.declaration.Id == requested.Id }); {
-		case index < 0 && !isApproved(requested):
-			t.reservations = append(t.reservations, reservation{declaration: requested, expiresAt: now.Add(reservationLifetime)})
-		case index < 0 || !isApproved(requested) || isApproved(t.reservations[index].declaration):
-		case t.reservations[index].isRestored: // As after an expiry, this ends the declaration.
-			t.reservations = slices.Delete(t.reservations, index, index+1)
-		default:
-			t.reservations[index].declaration = requested
-		}
-	}
-	for _, reserved := range t.reservations {
-		declarations = append(declarations, reserved.declaration)
-	}
-	return declarations
-}
-
-// restore reserves the declarations that an earlier process has stored, for a whole lifetime.
-func (t *declarationTable) restore(stored []*wire.Declaration, self uint64, now time.Time) {
-	for _, declaration := range stored {
-		if declaration = declaration.CloneVT(); declaration.RebuildingNodeId == self {
-			declaration.RebuildingNodeId = 0 // The rebuild has ended with that process.
-		}
-		t.reservations = append(t.reservations, reservation{declaration: declaration, expiresAt: now.Add(reservationLifetime), isRestored: true})
-	}
-}
-
-func (n *Node) listReservations() []*wire.Declaration {
-	return n.declarations.update(&wire.InspectionRequest{}, n.config.Runtime.Now())
-}
-
-func isSameDeclaration(first, second *wire.Declaration) bool {
-	return first.Id == second.Id && isApproved(first) == isApproved(second)
-}
-
-// saveReservations stores the reserved declarations if they have changed. One task at a time may call it.
-func (n *Node) saveReservations() error {
-	reserved := n.listReservations()
-	if slices.EqualFunc(reserved, n.directory.GetReservations(), isSameDeclaration) {
-		return nil
-	}
-	if err := n.directory.SaveReservations(reserved); err != nil {
-		return fmt.Errorf("save the reserved declarations: %w", err)
-	}
-	return nil
-}
-
-// isInspectionDurable reports whether a restart would keep the lost IDs, the reservation and the release of request.
-func (n *Node) isInspectionDurable(request *wire.InspectionRequest) bool {
-	selectRequested := func(declarations []*wire.Declaration) []*wire.Declaration {
-		return slices.DeleteFunc(slices.Clone(declarations), func(other *wire.Declaration) bool {
-			return other.Id != request.Reservation.GetId() && other.Id != request.ReleasedId
-		})
-	}
-	return len(n.excludeLostIDs(request.LostNodeIds)) == 0 &&
-		slices.EqualFunc(selectRequested(n.listReservations()), selectRequested(n.directory.GetReservations()), isSameDeclaration)
-}
 
 // declaration is the coordinator's state of one attempt.
 type declaration struct {
@@ -103,15 +20,21 @@ type declaration struct {
 	// nodes is the address book. reports holds each node's answer in the last round, or nil.
 	nodes   []*wire.Node
 	reports []*wire.NodeReport
+	// pendingIDs are named by declarations that other nodes have approved. If isReinstating, this one cancels those (reinstatement.go).
+	pendingIDs    []uint64
+	isReinstating bool
 }
 
 // beginDeclaration runs the first round, which changes nothing. The caller must call end.
 func (n *Node) beginDeclaration(ctx context.Context, ids []uint64) *declaration {
 	nodes := n.router.ListNodes()
-	return &declaration{
+	d := &declaration{
 		Declaration: &wire.Declaration{Id: n.config.Runtime.Uint64(), LostNodeIds: ids}, node: n,
 		nodes: nodes, reports: n.inspectNodes(ctx, nodes, &wire.InspectionRequest{}, silenceRetryPeriod),
 	}
+	d.rankLosses()
+	d.removeSupersededIDs()
+	return d
 }
 
 // repeatRound sends request to all nodes. Those that were silent get one attempt.
@@ -125,18 +48,22 @@ func (d *declaration) repeatRound(ctx context.Context, request *wire.InspectionR
 		}
 		d.reports[index] = d.node.inspectNode(ctx, d.nodes[index], request, retryPeriod)
 	})
+	d.removeSupersededIDs()
 }
 
-// reserve runs the second round, then check, and then the third round. After an error other than CODE_OUTCOME_UNKNOWN nothing is reserved.
+// reserve runs the second round, then check, and then the third round, and records the result on this node.
+// After an error other than CODE_OUTCOME_UNKNOWN nothing is reserved.
 func (d *declaration) reserve(ctx context.Context, check func() error) error {
 	n, runtime := d.node, d.node.config.Runtime
-	request, startedAt := &wire.InspectionRequest{Reservation: d.Declaration}, runtime.Now()
-	n.declarations.update(request, startedAt)
-	d.repeatRound(ctx, request)
-	err := check()
-	if err == nil {
-		err = d.checkHeartbeats()
+	// A reservation would stop a live node, and hide its heartbeats. The first round's answers may precede the node's failure.
+	answering := slices.DeleteFunc(slices.Clone(d.nodes), func(node *wire.Node) bool { return !d.hasAnswered(node.Id) })
+	if err := d.checkHeartbeats(n.inspectNodes(ctx, answering, &wire.InspectionRequest{}, 0)); err != nil {
+		return err
 	}
+	request, startedAt := &wire.InspectionRequest{Reservation: d.Declaration}, runtime.Now()
+	n.updateReservations(request)
+	d.repeatRound(ctx, request)
+	err := cmp.Or(d.checkReinstatements(), check(), d.checkHeartbeats(d.reports))
 	// A canceled round reports live nodes as silent, and a pause of this process may outlast the reservations.
 	if ctx.Err() != nil || runtime.Now().Sub(startedAt) > reservationLifetime/2 {
 		err = wire.Errorf(wire.Code_CODE_UNAVAILABLE, "the node at %s was interrupted while it asked the other nodes", n.config.Address)
@@ -145,13 +72,23 @@ func (d *declaration) reserve(ctx context.Context, check func() error) error {
 		d.repeatRound(ctx, &wire.InspectionRequest{ReleasedId: d.Id})
 		return err
 	}
-	return d.approve(ctx)
+	if err := d.approve(ctx); err != nil {
+		return err
+	}
+	if len(n.membership.MergeLosses(d)) < len(d.LostNodeIds) {
+		return wire.Errorf(wire.Code_CODE_OUTCOME_UNKNOWN, "another command is canceling the declaration of nodes %v", d.LostNodeIds)
+	}
+	return nil
+}
+
+func (d *declaration) hasAnswered(id uint64) bool {
+	return slices.ContainsFunc(d.reports, func(report *wire.NodeReport) bool { return report.GetNode().GetId() == id })
 }
 
 // checkHeartbeats refuses a node that runs although the coordinator cannot reach it, or has its former address.
-func (d *declaration) checkHeartbeats() error {
+func (d *declaration) checkHeartbeats(reports []*wire.NodeReport) error {
 	ids := d.node.excludeLostIDs(d.LostNodeIds)
-	for _, report := range d.reports {
+	for _, report := range reports {
 		for _, id := range report.GetLivePeerIds() {
 			if slices.Contains(ids, id) {
 				return wire.Errorf(wire.Code_CODE_CONDITION_FAILED, "node %d is not lost: node %d receives its heartbeats", id, report.Node.Id)
@@ -161,18 +98,4 @@ func (d *declaration) checkHeartbeats() error {
 	return nil
 }
 
-// end releases the coordinator's own reservation, which excludes other rebuilds. An approval remains for completeDeclarations.
-func (d *declaration) end() {
-	table := &d.node.declarations
-	table.mutex.Lock()
-	defer table.mutex.Unlock()
-	switch index := slices.IndexFunc(table.reservations, func(other reservation) bool { return other.declaration.Id == d.Id }); {
-	case index < 0:
-	case isApproved(table.reservations[index].declaration):
-		approved := table.reservations[index].declaration.CloneVT()
-		approved.RebuildingNodeId = 0
-		table.reservations[index].declaration = approved
-	default:
-		table.reservations = slices.Delete(table.reservations, index, index+1)
-	}
-}
+func (d *declaration) end() { d.node.reservations.endOwnReservation(d.Id) }

@@ -61,7 +61,9 @@ type incarnation struct {
 	emptyNodeID    atomic.Uint64
 	directoryCache directoryCache
 	// probedNodes holds the keyspace.NodeID of each node for which probeNode runs.
-	probedNodes     sync.Map
+	probedNodes sync.Map
+	// notifiedNodes is the same for notifyNamedNode.
+	notifiedNodes   sync.Map
 	statusPollCache statusPollCache
 	engineSampler   engineSampler
 	// learnedVersion is the controller's cluster version until it is saved, or nil.
@@ -234,6 +236,8 @@ func (c *incarnation) startControl() {
 		ForwardClock:    c.clock.Forward,
 		HasRestarted:    c.node.directory.HasRestarted(),
 		CheckAddress:    c.node.membership.CheckAddress,
+		MergeLosses:     c.node.membership.MergeLosses,
+		ListWarnings:    c.node.describePendingDeclarations,
 		ProbeStandalone: c.node.membership.ProbeStandalone,
 		Plan:            c.node.directory.Identity().Plan,
 		Logger:          c.logger,
@@ -347,7 +351,7 @@ func (c *incarnation) close() (err error) {
 
 // HandleFrame implements PeerHandler. It drops the frames that arrive while the store is not open.
 func (c *incarnation) HandleFrame(from keyspace.NodeID, frame []byte) {
-	if c.node.current.Load() == c {
+	if c.node.current.Load() == c && c.admitPeer(from) {
 		c.store.HandleFrame(from, frame)
 	}
 }
@@ -356,6 +360,9 @@ func (c *incarnation) HandleFrame(from keyspace.NodeID, frame []byte) {
 func (c *incarnation) HandleCall(ctx context.Context, from keyspace.NodeID, payload []byte) ([]byte, error) {
 	if c.node.current.Load() != c {
 		return nil, c.node.describeUnavailable()
+	}
+	if !c.admitPeer(from) {
+		return nil, wire.Errorf(wire.Code_CODE_UNAVAILABLE, "a declaration of node %d or %d as lost is pending", from, c.id)
 	}
 	return c.store.HandleCall(ctx, from, payload)
 }

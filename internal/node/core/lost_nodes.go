@@ -49,27 +49,26 @@ func (n *Node) declareLost(ctx context.Context, ids []uint64, cause string) (unc
 	defer d.end()
 	checkLoss := func() error { return n.newStatusPoll(d.nodes, d.reports).CheckLoss(n.excludeLostIDs(ids)) }
 	if err := checkLoss(); err != nil {
-		return nil, err
+		return nil, d.explainRefusal(err)
 	}
 	if err := d.reserve(ctx, checkLoss); err != nil {
 		return nil, err
 	}
-	return d.announceLost(ctx, ids, cause), nil
+	return d.announceLost(ctx, cause), nil
 }
 
-// announceLost makes every node record ids as lost.
-func (d *declaration) announceLost(ctx context.Context, ids []uint64, cause string) (unconfirmed []*wire.Node) {
-	n := d.node
+// announceLost makes every node record the declaration.
+func (d *declaration) announceLost(ctx context.Context, cause string) (unconfirmed []*wire.Node) {
+	n, ids := d.node, d.LostNodeIds
 	n.config.Logger.Warn("declaring nodes lost", "lost_node_ids", ids, "cause", cause)
-	n.membership.AddLostNodes(ids)
 	nodes := slices.DeleteFunc(n.membership.ListActiveNodes(), func(node *wire.Node) bool { return slices.Contains(ids, node.Id) })
 	reports := make([]*wire.NodeReport, len(nodes))
 	task.RunParallel(n.config.Runtime, len(nodes), len(nodes), func(index int) {
 		retryPeriod := inspectionRetryPeriod
-		if slices.ContainsFunc(d.reports, func(report *wire.NodeReport) bool { return report.GetNode().GetId() == nodes[index].Id }) {
+		if d.hasAnswered(nodes[index].Id) {
 			retryPeriod = storageRetryPeriod
 		}
-		reports[index] = n.inspectNode(ctx, nodes[index], &wire.InspectionRequest{LostNodeIds: ids}, retryPeriod)
+		reports[index] = n.inspectNode(ctx, nodes[index], &wire.InspectionRequest{LostNodeIds: ids, ReinstatedNodeIds: d.ReinstatedNodeIds}, retryPeriod)
 	})
 	for index, report := range reports {
 		if !containsAll(report.GetLostNodeIds(), ids) {

@@ -147,7 +147,7 @@ type Node struct {
 	// taskCounts holds the requests in progress.
 	taskCounts [taskKindCount]atomic.Int64
 
-	declarations declarationTable
+	reservations reservationTable
 	// shownPlan is the wire.ReplicaInventory.ShownPlan that this process has received. It is nil if only the data directory has one.
 	shownPlan atomic.Pointer[wire.ShownPlan]
 	// attemptedPlan is wire.ReplicaInventory.AttemptedPlan.
@@ -173,21 +173,22 @@ func Open(config Config) (*Node, error) {
 	}
 	segmentBytes := n.space.ReadSegmentBytes()
 	n.config.SegmentBytes, n.config.LogKeepBytes = cmp.Or(config.SegmentBytes, segmentBytes), cmp.Or(config.LogKeepBytes, segmentBytes)
-	n.declarations.restore(directory.GetReservations(), directory.Identity().NodeId, config.Runtime.Now())
+	n.restoreReservations()
 	n.router = router.New(router.Config{Caller: memberCaller{n}, Runtime: config.Runtime, Seeds: config.Seeds, Zone: config.Zone, OnSlowResponse: config.OnSlowResponse})
 	n.uploader = &uploader.Uploader{DB: kvclient.New(n.router, config.Runtime), Runtime: config.Runtime, OpenArchive: config.OpenArchive}
 	n.membership = membership.New(membership.Config{
-		Address:        config.Address,
-		HTTPAddress:    config.HTTPAddress,
-		Zone:           config.Zone,
-		Seeds:          config.Seeds,
-		BuildName:      config.BuildName,
-		Storage:        directory,
-		Router:         n.router,
-		Exchanger:      config.Exchanger,
-		Runtime:        config.Runtime,
-		Logger:         config.Logger,
-		MakePeerRecord: n.makePeerRecord,
+		Address:          config.Address,
+		HTTPAddress:      config.HTTPAddress,
+		Zone:             config.Zone,
+		Seeds:            config.Seeds,
+		BuildName:        config.BuildName,
+		Storage:          directory,
+		Router:           n.router,
+		Exchanger:        config.Exchanger,
+		Runtime:          config.Runtime,
+		Logger:           config.Logger,
+		MakePeerRecord:   n.makePeerRecord,
+		ListReservations: n.listReservations,
 	})
 	return n, nil
 }

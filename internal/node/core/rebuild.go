@@ -51,7 +51,7 @@ func (c *incarnation) handleRebuild(encoded *wire.Request) (*wire.RebuildResult,
 		if _, err := n.newRebuild(d); err != nil {
 			return nil, err
 		}
-		if err := d.checkHeartbeats(); err != nil {
+		if err := d.checkHeartbeats(d.reports); err != nil {
 			return nil, err
 		}
 		return rebuild.SummarizePlan(&wire.RebuildResult{Shards: plan.Shards}), attempt.RecordShownPlan(ctx, plan)
@@ -83,7 +83,7 @@ func (c *incarnation) handleRebuild(encoded *wire.Request) (*wire.RebuildResult,
 }
 
 func (n *Node) declareAndRebuild(ctx context.Context, d *declaration, attempt *rebuild.Rebuild) (*wire.RebuildResult, error) {
-	if unconfirmed := d.announceLost(ctx, attempt.LostIDs, "an operator's rebuild"); len(unconfirmed) > 0 {
+	if unconfirmed := d.announceLost(ctx, "an operator's rebuild"); len(unconfirmed) > 0 {
 		return nil, wire.Errorf(wire.Code_CODE_UNAVAILABLE, "node %d has not confirmed that it refuses the lost nodes", unconfirmed[0].Id)
 	}
 	if err := n.config.Runtime.Sleep(ctx, lease.ComputeMaxCeilingLead(n.config.MaxClockSkew)); err != nil {
@@ -133,7 +133,7 @@ func (d *declaration) checkRebuildIsAlone() error {
 			}
 		}
 		for _, id := range report.ListDeclaredIDs() {
-			if !slices.Contains(d.LostNodeIds, id) && slices.ContainsFunc(d.reports, func(other *wire.NodeReport) bool { return other.GetNode().GetId() == id }) {
+			if !slices.Contains(d.LostNodeIds, id) && d.hasAnswered(id) {
 				return wire.Errorf(wire.Code_CODE_UNAVAILABLE, "node %d is being declared lost by another command", id)
 			}
 		}

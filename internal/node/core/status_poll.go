@@ -49,13 +49,16 @@ type cachedStatusPoll struct {
 func (n *Node) describeProcess() *wire.NodeReport {
 	// An approval is released only after its loss is recorded, so this order shows at least one of them.
 	declarations := n.directory.GetReservations()
-	return &wire.NodeReport{Node: n.membership.DescribeSelf(), Declarations: declarations, LostNodeIds: n.directory.GetAbsentNodes().GetLostNodeIds()}
+	absent := n.directory.GetAbsentNodes()
+	return &wire.NodeReport{
+		Node: n.membership.DescribeSelf(), Declarations: declarations, LostNodeIds: absent.GetLostNodeIds(), ReinstatedNodeIds: absent.GetReinstatedNodeIds(),
+	}
 }
 
 // applyInspection returns once the changes of request are durable.
 func (n *Node) applyInspection(ctx context.Context, request *wire.InspectionRequest) (*wire.NodeReport, error) {
-	declarations := n.declarations.update(request, n.config.Runtime.Now())
-	for n.membership.AddLostNodes(request.LostNodeIds); !n.isInspectionDurable(request); {
+	declarations := n.updateReservations(request)
+	for n.membership.MergeLosses(request); !n.isInspectionDurable(request); {
 		if err := n.config.Runtime.Sleep(ctx, lossPollInterval); err != nil {
 			return nil, err
 		}
@@ -71,8 +74,8 @@ func (c *incarnation) handleInspection(encoded *wire.Request) (*wire.NodeReport,
 	if err := request.UnmarshalVT(encoded.Value); err != nil {
 		return nil, wire.InvalidArgumentf("decoding the inspection: %v", err)
 	}
-	ids := request.LostNodeIds
-	if err := cmp.Or(checkNodeCount(ids), checkNodeCount(request.Reservation.GetLostNodeIds()), checkNodeCount(request.Reservation.GetApproverIds())); err != nil {
+	if err := cmp.Or(checkNodeCount(request.LostNodeIds), checkNodeCount(request.ReinstatedNodeIds), checkNodeCount(request.Reservation.GetLostNodeIds()),
+		checkNodeCount(request.Reservation.GetReinstatedNodeIds()), checkNodeCount(request.Reservation.GetApproverIds())); err != nil {
 		return nil, err
 	}
 	runtime := c.node.config.Runtime

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/driftproof/driftproof/internal/testing/knownissue"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -50,7 +49,7 @@ func TestInterruptedDeclarationHasNoLateEffect(t *testing.T) {
 		}, false},
 		"after one approval": {func(request *wire.InspectionRequest, receiver *Node) bool {
 			return slices.Index(request.Reservation.GetApproverIds(), uint64(receiver.id)) > 0
-		}, true},
+		}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runScenarioWithSeeds(t, 1, Config{NodeCount: 6, RepairDelay: time.Hour}, func(c *Cluster) {
@@ -156,7 +155,7 @@ func TestLateApprovalRetiresNoReturnedNode(t *testing.T) {
 		originalID := named.id
 		c.HealNetwork()
 		c.Sleep(30 * time.Second)
-		require.Equal(knownissue.ExpectFailure(t), originalID, named.id)
+		require.Equal(c, originalID, named.id)
 	})
 }
 
@@ -172,6 +171,6 @@ func TestApproverCanBeDeclaredLostAfterTheNamedNodeHasReturned(t *testing.T) {
 		c.Sleep(30 * time.Second)
 		approver.Start()
 		c.Sleep(30 * time.Second)
-		require.NotEqual(knownissue.ExpectFailure(t), originalID, approver.id)
+		require.NotEqual(c, originalID, approver.id)
 	})
 }
