@@ -14,10 +14,8 @@ import (
 const (
 	// getsPerTask amortizes an engine iterator, yet lets large batches use several cores.
 	getsPerTask = 64
-	// A get from memory takes less than minDiskGetTime.
-	minDiskGetTime = 100 * time.Microsecond
 	// getTasksPerWorker exceeds 1 because a get may wait for the disk.
-	getTasksPerWorker = 32
+	getTasksPerWorker = 8
 	// fetchTasksPerWorker overlaps the disk reads for several lagging followers.
 	fetchTasksPerWorker = 4
 )
@@ -73,29 +71,15 @@ func (e *readExecutor) startGets(gets []shard.Read) {
 		gets[index].DeferLarge = deferLarge
 	}
 	for reads := range slices.Chunk(gets, getsPerTask) {
-		e.submitGets(reads)
+		e.getPool.Submit(func() { e.executeReads(reads) })
 	}
 }
 
-func (e *readExecutor) submitGets(gets []shard.Read) {
-	e.getPool.Submit(func() { e.executeReads(gets) })
-}
-
-// executeReads gives half of the remaining reads to another task after each one that has waited, so that the disk serves them at once.
 func (e *readExecutor) executeReads(reads []shard.Read) {
 	reader := e.engine.NewReader()
-	for len(reads) > 0 {
-		read := reads[0]
-		read.Now, reads = e.now, reads[1:]
-		if len(reads) < 2 {
-			e.check(read.Execute(reader))
-			continue
-		}
-		start := e.now()
-		if e.check(read.Execute(reader)); e.now().Sub(start) >= minDiskGetTime {
-			e.submitGets(reads[len(reads)/2:])
-			reads = reads[:len(reads)/2]
-		}
+	for _, read := range reads {
+		read.Now = e.now
+		e.check(read.Execute(reader))
 	}
 	e.check(reader.Close())
 }
