@@ -3,12 +3,10 @@ package controller
 import (
 	"math"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/cluster/health"
 	"github.com/driftproof/driftproof/internal/replica/store"
-	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // The constants describe virtual machines on contended hosts: see journal/decisions/placement-by-capacity.md.
@@ -32,6 +30,8 @@ type contendedHardware struct {
 	contendedSpeed float64
 	// slowMachineShare of the machines are contended most of the time, and the others rarely.
 	slowMachineShare float64
+	// A machine uses its demand to the power of utilizationExponent. If that is 0, batchingFactor applies.
+	utilizationExponent float64
 }
 
 // contendedMachine is the part of a modelNode that modelWorkload.hardware uses.
@@ -69,6 +69,9 @@ func (m *timedModel) serveOnContendedMachines() {
 		node.contention = min(1, max(0, node.contention+change))
 		node.demand = (idleDemand + node.cost/node.capacity) / math.Pow(m.hardware.contendedSpeed, node.contention) * math.Exp(0.3*m.hostRandom.NormFloat64())
 		busyTime := time.Duration(float64(modelStep) * batchingFactor * node.demand / (1 + batchingFactor*node.demand))
+		if exponent := m.hardware.utilizationExponent; exponent > 0 {
+			busyTime = time.Duration(float64(modelStep) * math.Pow(min(1, node.demand), exponent))
+		}
 		node.busyTime, node.cpuTime = node.busyTime+busyTime, node.cpuTime+time.Duration(m.hardware.processShare*float64(busyTime))
 	}
 	for _, node := range m.nodes {
@@ -95,7 +98,7 @@ func (h *contendedHardware) computeDelay(demand float64) time.Duration {
 // findBestFollower returns the voter with the least demand, apart from the leader.
 func (m *timedModel) findBestFollower(shard *modelShard) (best *modelNode) {
 	for _, replica := range shard.route.Shard.Replicas {
-		if node := m.nodes[replica.NodeId-1]; replica.IsVoter() && replica.NodeId != shard.route.LeaderNodeId && (best == nil || node.demand < best.demand) {
+		if node := m.nodes[replica.NodeId-1]; replica.IsVoter() && !node.isDown && replica.NodeId != shard.route.LeaderNodeId && (best == nil || node.demand < best.demand) {
 			best = node
 		}
 	}
@@ -117,14 +120,11 @@ func (n *modelNode) observeWrites(count float64, median time.Duration) {
 
 func (m *timedModel) updateHealth(node *modelNode) {
 	sample := health.Sample{Sync: m.hardware.computeDelay(node.demand)}
-	for _, shard := range m.shards[1:] {
-		if replicas := shard.route.Shard.Replicas; sample.Peers == nil && slices.ContainsFunc(replicas, func(replica *wire.Replica) bool { return replica.NodeId == node.member.Id }) {
-			for _, replica := range replicas {
-				if peer := m.nodes[replica.NodeId-1]; peer != node {
-					sample.Peers = append(sample.Peers, health.PeerSample{Delay: m.hardware.computeDelay(peer.demand)})
-				}
+	if node.firstShard != nil {
+		for _, replica := range node.firstShard.route.Shard.Replicas {
+			if peer := m.nodes[replica.NodeId-1]; peer != node && !peer.isDown {
+				sample.Peers = append(sample.Peers, health.PeerSample{Delay: m.hardware.computeDelay(peer.demand)})
 			}
-			break
 		}
 	}
 	if node.stats.Health = node.monitor.Update(sample, m.elapsed); node.stats.Health.IsDegraded() {

@@ -163,16 +163,40 @@ func (c *cluster) measureNodes(now time.Time, elapsed time.Duration) (liveCount 
 		}
 	}
 	latencyLimit := placement.ComputeLatencyLimit(metrics)
+	congested := map[keyspace.NodeID]*wire.NodeMetrics{}
+	for index, entry := range live {
+		if placement.IsCongested(metrics[index], latencyLimit) {
+			congested[keyspace.NodeID(entry.node.Id)] = metrics[index]
+		}
+	}
+	c.removeDelayedLeaders(congested)
 	for index, entry := range live {
 		entry.utilization.AddSample(placement.EstimateUtilization(metrics[index], latencyLimit), min(1, float64(elapsed)/float64(utilizationPeriod)))
 		servedRate := float64(metrics[index].GetOperationRate() - metrics[index].GetOverloadedRate())
-		if servedRate >= c.policy.GetLowLoadRate() && placement.IsCongested(metrics[index], latencyLimit) {
+		if servedRate >= c.policy.GetLowLoadRate() && congested[keyspace.NodeID(entry.node.Id)] != nil {
 			entry.capacity.ObserveCongestion(servedRate*float64(len(live))/totalRate, elapsed, now)
 		} else {
 			entry.capacity.EndCongestion()
 		}
 	}
 	return len(live)
+}
+
+// removeDelayedLeaders removes the leaders that have a congested follower with a busier machine. They may only be waiting for it,
+// and a capacity would move their leaderships to that follower.
+func (c *cluster) removeDelayedLeaders(congested map[keyspace.NodeID]*wire.NodeMetrics) {
+	var delayed []keyspace.NodeID
+	for _, shard := range c.shards {
+		leader := keyspace.NodeID(shard.route.LeaderNodeId)
+		if metrics := congested[leader]; metrics != nil && slices.ContainsFunc(shard.route.Shard.Replicas, func(replica *wire.Replica) bool {
+			return replica.IsVoter() && congested[replica.Node()].GetMachineUtilization() > metrics.MachineUtilization
+		}) {
+			delayed = append(delayed, leader)
+		}
+	}
+	for _, id := range delayed {
+		delete(congested, id)
+	}
 }
 
 // recordFilling takes the nodes of a placement.Input that placement.PlanActions has updated. It also records their blocked repairs.

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 	"math/rand/v2"
@@ -45,6 +46,14 @@ type modelWorkload struct {
 	valueScale float64
 	// copyContention is the part of modelCopyRate that a saturated leader loses.
 	copyContention float64
+	// copyRate replaces modelCopyRate unless it is 0. A copy takes copyCost of the capacity of its sender and of its receiver.
+	copyRate, copyCost float64
+	// startNumbers, unless it is nil, holds the first key of each initial shard.
+	startNumbers []int
+	// cachesRates computes each shard's rate once a second, and its samples as often as a replica replaces its own.
+	cachesRates bool
+	// countKeysBelow is nil if all numbers below keyCount are keys.
+	countKeysBelow func(number, seconds float64) float64
 	// The initial shards hold equal parts of keyCount keys. The last one gets insertRate more each second.
 	keyCount, insertRate float64
 	// loadSeconds is the time over which the initial keys are written, in random order. It is 0 if they exist from the start.
@@ -81,6 +90,13 @@ type modelShard struct {
 	route              *wire.Route
 	start, end         float64
 	rate, requestCount float64
+	isMerged           bool
+	// sampledFromCount is requestCount at the last change of the leader or the span.
+	sampledFromCount float64
+	// With modelWorkload.cachesRates, rate is valid until rateExpiry, and samples until requestCount reaches sampleExpiryCount.
+	rateExpiry        time.Duration
+	samples           []keyspace.Key
+	sampleExpiryCount float64
 	// change is the membership change whose copy has remainingBytes left.
 	change         placement.Action
 	remainingBytes float64
@@ -94,6 +110,7 @@ type modelNode struct {
 	model             *timedModel
 	agent             *agent.Agent
 	led               []*modelShard
+	firstShard        *modelShard
 	stats             store.Stats
 	capacity          float64
 	cost              float64
@@ -106,8 +123,12 @@ type modelNode struct {
 
 func newTimedModel(t *testing.T, workload modelWorkload) *timedModel {
 	plan := makePlan(t, workload.shardCount, workload.zoneSize, workload.zoneSize, workload.zoneSize)
-	m := &timedModel{modelWorkload: workload, t: t, random: rand.New(rand.NewPCG(1, 2)), cluster: loadPlan(plan, 1)}
-	m.placer = placer{cluster: m.cluster, lastInitialShard: math.MaxUint64} // The model has no merges.
+	m := &timedModel{modelWorkload: workload, t: t, random: rand.New(rand.NewPCG(1, 2))}
+	if workload.startNumbers != nil {
+		m.setInitialSpans(plan.Shards[1:])
+	}
+	m.cluster = loadPlan(plan, 1)
+	m.placer = placer{cluster: m.cluster, lastInitialShard: math.MaxUint64} // No shard merges, or counts as requested.
 	for index, member := range plan.Nodes {
 		node := &modelNode{model: m, member: member, capacity: workload.nodeCapacity}
 		if workload.speeds != nil {
@@ -121,6 +142,13 @@ func newTimedModel(t *testing.T, workload modelWorkload) *timedModel {
 		m.addShard(descriptor, descriptor.Replicas[0].NodeId)
 	}
 	return m
+}
+
+func (m *timedModel) setInitialSpans(shards []*wire.Descriptor) {
+	for index := 1; index < len(shards); index++ {
+		key := m.makeKey(m.startNumbers[index])
+		shards[index-1].EndKey, shards[index].StartKey = key, key
+	}
 }
 
 func (m *timedModel) Now() time.Time { return startTime.Add(m.elapsed) }
@@ -155,7 +183,10 @@ func (m *timedModel) setRoute(shard *modelShard, descriptor *wire.Descriptor, le
 	if leader != shard.route.LeaderNodeId {
 		route.Term++
 	}
-	shard.route = route
+	if leader != shard.route.LeaderNodeId || m.decodeBound(descriptor.EndKey) != shard.end {
+		shard.sampledFromCount = shard.requestCount
+	}
+	shard.route, shard.rateExpiry, shard.samples = route, 0, nil
 	shard.start, shard.end = m.decodeBound(descriptor.StartKey), m.decodeBound(descriptor.EndKey)
 }
 
@@ -165,7 +196,7 @@ func (m *timedModel) stopZone(zone string) {
 		node.isDown = node.member.Zone == zone
 	}
 	for index, shard := range m.shards {
-		live := slices.DeleteFunc(slices.Clone(shard.route.Shard.Replicas), func(replica *wire.Replica) bool { return m.nodes[replica.NodeId-1].isDown })
+		live := slices.DeleteFunc(slices.Clone(shard.route.Shard.Replicas), func(replica *wire.Replica) bool { return m.nodes[replica.NodeId-1].isDown || !replica.IsVoter() })
 		if m.nodes[shard.route.LeaderNodeId-1].isDown {
 			m.setRoute(shard, shard.route.Shard, live[index%len(live)].NodeId)
 		}
@@ -197,17 +228,29 @@ func (m *timedModel) run(duration time.Duration) modelTotals {
 
 func (m *timedModel) serveRequests() {
 	for _, node := range m.nodes {
-		node.cost, node.copyCount, node.led = 0, 0, node.led[:0]
+		node.cost, node.copyCount, node.led, node.firstShard = 0, 0, node.led[:0], nil
 	}
 	for _, shard := range m.shards {
-		shard.rate = m.computeRateBelow(shard.end, m.elapsed.Seconds()) - m.computeRateBelow(shard.start, m.elapsed.Seconds())
+		if shard.isMerged {
+			continue
+		}
+		if !m.cachesRates || m.elapsed >= shard.rateExpiry {
+			shard.rate = m.computeRateBelow(shard.end, m.elapsed.Seconds()) - m.computeRateBelow(shard.start, m.elapsed.Seconds())
+			shard.rateExpiry = m.elapsed.Truncate(time.Second) + time.Second
+		}
 		for _, replica := range shard.route.Shard.Replicas {
-			m.nodes[replica.NodeId-1].cost += modelFollowerCost * shard.rate
+			node := m.nodes[replica.NodeId-1]
+			if node.cost += modelFollowerCost * shard.rate; shard != m.shards[0] {
+				node.firstShard = cmp.Or(node.firstShard, shard)
+			}
 		}
 		leader := m.nodes[shard.route.LeaderNodeId-1]
 		leader.cost, leader.led = leader.cost+(modelLeaderCost-modelFollowerCost)*shard.rate, append(leader.led, shard)
 		if shard.remainingBytes > 0 {
-			leader.copyCount++
+			if leader.copyCount++; leader.copyCount == 1 {
+				leader.cost += m.copyCost * leader.capacity
+			}
+			m.nodes[shard.change.Add-1].cost += m.copyCost * m.nodeCapacity / float64(leader.copyCount)
 		}
 	}
 	previousRefusedCount := m.refusedCount
@@ -245,7 +288,7 @@ func (m *timedModel) applyAction(planned placement.Action) {
 	descriptor, leader := shard.route.Shard, shard.route.LeaderNodeId
 	switch {
 	case planned.Operation == wire.Operation_OPERATION_TRANSFER_LEADER:
-		if descriptor.FindByNode(planned.Add).IsVoter() {
+		if descriptor.FindByNode(planned.Add).IsVoter() && !m.nodes[planned.Add-1].isDown {
 			m.setRoute(shard, descriptor, uint64(planned.Add))
 		}
 		return
@@ -255,6 +298,10 @@ func (m *timedModel) applyAction(planned placement.Action) {
 		catalogtest.ChangeReplicas(next, 0, planned.Remove)
 		m.setRoute(shard, next, leader)
 		shard.remainingBytes = 0
+	case planned.Operation == wire.Operation_OPERATION_MERGE:
+		right := m.shards[planned.Other-1]
+		m.setRoute(shard, catalogtest.MergeDescriptors(descriptor, right.route.Shard), leader)
+		right.isMerged, right.rate = true, 0
 	case planned.Operation == wire.Operation_OPERATION_SPLIT:
 		planned.Other = keyspace.ShardID(len(m.shards) + 1)
 		left, right := placement.SplitDescriptor(descriptor, planned.SplitKey, uint64(planned.Other))
@@ -275,12 +322,12 @@ func (m *timedModel) applyAction(planned placement.Action) {
 
 func (m *timedModel) continueCopies() {
 	for _, shard := range m.shards {
-		if shard.remainingBytes <= 0 {
+		if shard.remainingBytes <= 0 || m.nodes[shard.change.Add-1].isDown {
 			continue
 		}
 		leader := shard.route.LeaderNodeId
 		sender := m.nodes[leader-1]
-		copyRate := modelCopyRate * (1 - m.copyContention*min(1, sender.cost/sender.capacity))
+		copyRate := cmp.Or(m.copyRate, modelCopyRate) * (1 - m.copyContention*min(1, sender.cost/sender.capacity))
 		if shard.remainingBytes -= copyRate * modelStep.Seconds() / float64(max(sender.copyCount, 1)); shard.remainingBytes <= 0 {
 			next := shard.route.Shard.CloneVT()
 			catalogtest.ChangeReplicas(next, 0, shard.change.Remove)
@@ -297,11 +344,18 @@ func (m *timedModel) continueCopies() {
 func (m *timedModel) computeSize(start, end float64) float64 {
 	now := m.elapsed.Seconds()
 	versionCount := max(0, min(end, m.keyCount+m.insertRate*now)-start)
+	if m.countKeysBelow != nil {
+		versionCount = m.countKeysBelow(end, now) - m.countKeysBelow(start, now)
+	}
 	if now < m.loadSeconds {
 		return versionCount * modelValueBytes * now / m.loadSeconds
 	}
-	for seconds := now; seconds > max(0, now-modelRetentionSeconds); seconds-- {
-		versionCount += modelWriteShare * (m.computeRateBelow(end, seconds) - m.computeRateBelow(start, seconds))
+	stepSeconds := 1.0
+	if m.cachesRates {
+		stepSeconds = modelRetentionSeconds / 4
+	}
+	for seconds := now; seconds > max(0, now-modelRetentionSeconds); seconds -= stepSeconds {
+		versionCount += stepSeconds * modelWriteShare * (m.computeRateBelow(end, seconds) - m.computeRateBelow(start, seconds))
 	}
 	return versionCount * modelValueBytes * max(m.valueScale, 1)
 }
@@ -348,12 +402,23 @@ func (n *modelNode) ListReplicas() (replicas []store.ReplicaStatus) {
 	return replicas
 }
 
-// SampleKeys draws from 64 intervals of equal rate. It omits the shards that are too cold to split.
+// SampleKeys omits the shards that are too cold to split.
 func (n *modelNode) SampleKeys(id keyspace.ShardID) []keyspace.Key {
 	m, shard := n.model, n.model.shards[id-1]
 	if shard.rate < placement.DefaultBusyRate/2 {
 		return nil
 	}
+	if !m.cachesRates {
+		return m.drawSamples(shard)
+	}
+	if shard.samples == nil || shard.requestCount >= shard.sampleExpiryCount {
+		shard.samples, shard.sampleExpiryCount = m.drawSamples(shard), shard.requestCount+256*store.KeySampleInterval
+	}
+	return slices.Clone(shard.samples[:min(256, int(shard.requestCount-shard.sampledFromCount)/store.KeySampleInterval)])
+}
+
+// drawSamples draws from 64 intervals of equal rate.
+func (m *timedModel) drawSamples(shard *modelShard) []keyspace.Key {
 	var bounds [65]int
 	samples, seconds := make([]keyspace.Key, 256), m.elapsed.Seconds()
 	for index := range bounds {

@@ -77,7 +77,7 @@ func TestBurstOnBusyNodesCountsOnlyIfItLasts(t *testing.T) {
 }
 
 func TestOtherWorkOnTheCoresMakesOnlyHotNodesBusy(t *testing.T) {
-	for operationRate, expected := range map[float32]bool{1200: false, 1400: true} {
+	for operationRate, expected := range map[float32]bool{1100: false, 1200: true} {
 		plan := makePlan(t, 1, 1, 1, 1)
 		c, reports, now := loadPlan(plan, 1), makeReports(plan), startTime
 		for _, report := range reports {
@@ -133,4 +133,42 @@ func TestPlannerSeesWhichLeadershipsANodeCanTake(t *testing.T) {
 	input := p.buildInput(p.buildNodeViews(startTime), startTime)
 	require.True(t, input.Nodes[0].DelaysWrites)
 	require.Equal(t, []uint64{2}, input.CaughtUpShards[input.Nodes[0].ID])
+}
+
+func TestSetOfDegradedNodesStaysBusyThroughAShortPause(t *testing.T) {
+	plan := makePlan(t, 1, 1, 1, 1)
+	c, reports, now := loadPlan(plan, 1), makeReports(plan), startTime
+	measureBusyTime := func(utilization float32, duration time.Duration) time.Duration {
+		for _, report := range reports {
+			report.Metrics = &wire.NodeMetrics{CpuUtilization: utilization, Degradation: &wire.Degradation{}}
+		}
+		for range duration / time.Second {
+			now = now.Add(time.Second)
+			sendReports(t, c, now, reports...)
+			newPlacer(c).preparePass(now, time.Second)
+		}
+		return newPlacer(c).buildShardView(c.shards[1], now).BusyFor
+	}
+	require.Greater(t, measureBusyTime(0.9, 20*time.Second), 15*time.Second)
+	require.Zero(t, measureBusyTime(0.5, 2*time.Second))
+	require.Greater(t, measureBusyTime(0.9, 2*time.Second), 20*time.Second)
+	require.Zero(t, measureBusyTime(0.5, 10*time.Second))
+	require.Less(t, measureBusyTime(0.9, 2*time.Second), 3*time.Second)
+}
+
+func TestLeaderThatWaitsForABusierFollowerGetsNoCapacity(t *testing.T) {
+	plan := makePlan(t, 3, 1, 1, 1)
+	c, reports, now := loadPlan(plan, 1), makeReports(plan)[:2], startTime
+	for index, utilization := range []float32{0.6, 1} {
+		reports[index].Metrics = makeWriteMetrics(time.Second)
+		reports[index].Metrics.MachineUtilization, reports[index].Metrics.OperationRate = utilization, 1000
+	}
+	reports = append(reports, &wire.NodeReport{Node: plan.Nodes[2], Metrics: makeWriteMetrics(time.Millisecond)})
+	for range 3 {
+		now = now.Add(time.Second)
+		sendReports(t, c, now, reports...)
+		newPlacer(c).preparePass(now, time.Second)
+	}
+	require.Zero(t, c.nodes[0].capacity.GetCapacity(now))
+	require.Positive(t, c.nodes[1].capacity.GetCapacity(now))
 }

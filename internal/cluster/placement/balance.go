@@ -184,7 +184,7 @@ func (b *balancer) shouldMove(shard *ShardView, source, target *nodeLoad) bool {
 	}
 }
 
-// listMovableShards returns the heaviest first.
+// listMovableShards returns the heaviest first. Equal ones are shuffled: in key order, a tenant's last shards would stay together, and get its newest keys.
 func (b *balancer) listMovableShards(source, target *nodeLoad) (shards []*ShardView) {
 	for _, shard := range source.shards {
 		if b.shouldMove(shard, source, target) && !shard.isPaired && b.isMovable(shard) && !slices.Contains(shard.members, target) && shard.StalledNode == 0 &&
@@ -193,10 +193,13 @@ func (b *balancer) listMovableShards(source, target *nodeLoad) (shards []*ShardV
 		}
 	}
 	slices.SortStableFunc(shards, func(x, y *ShardView) int {
-		return cmp.Compare(b.computeWeights(y, y.members)[b.metric], b.computeWeights(x, x.members)[b.metric])
+		return cmp.Or(cmp.Compare(b.computeWeights(y, y.members)[b.metric], b.computeWeights(x, x.members)[b.metric]), cmp.Compare(x.hashID(), y.hashID()))
 	})
 	return shards
 }
+
+// hashID is a Fibonacci hash, which spreads consecutive IDs evenly.
+func (s *ShardView) hashID() uint64 { return s.Descriptor.ShardId * 0x9e3779b97f4a7c15 }
 
 // listNearbySources returns the nodes of target's zone that share shards with its peers, and so can give it replicas but no new peer.
 func listNearbySources(target *nodeLoad) (sources []*nodeLoad) {
@@ -291,6 +294,9 @@ func (b *balancer) considerMove(shard *ShardView, source, target *nodeLoad, memb
 			return
 		}
 		givers, gain = append(givers, giver), gain+computeGain(weight, giver.totals[b.metric]-receiver.totals[b.metric])
+	}
+	if b.metric == metricRate { // The most load for each copied byte leaves first.
+		gain /= float64(b.Policy.GetCheapCopyBytes() + shard.Load.SizeBytes)
 	}
 	if gain <= b.best.score {
 		return

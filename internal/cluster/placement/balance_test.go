@@ -336,3 +336,26 @@ func TestNewNodeKeepsFillingAfterItsZoneWasBrieflyInactive(t *testing.T) {
 	m.converge(t)
 	require.InDelta(t, 150, m.countReplicas(added), 20)
 }
+
+func TestRequestedSplitsLeaveNoRunOfNeighboursOnOneNode(t *testing.T) {
+	m := newModel(t, 10, 10, 10, 10)
+	last := len(m.Shards) - 1
+	for number := range 200 {
+		parent := &m.Shards[len(m.Shards)-1]
+		key := binary.BigEndian.AppendUint16(slices.Clone(m.Shards[last].Descriptor.StartKey), uint16(number+1))
+		right := *parent
+		parent.Descriptor, right.Descriptor = SplitDescriptor(parent.Descriptor, key, uint64(len(m.Shards)+1))
+		right.IsPresplit = true
+		m.Shards = append(m.Shards, right)
+	}
+	m.converge(t)
+	for _, node := range m.Nodes {
+		runLength := 0
+		for _, shard := range m.Shards {
+			if runLength++; shard.Descriptor.FindByNode(node.ID) == nil {
+				runLength = 0
+			}
+			require.LessOrEqual(t, runLength, 4, "consecutive shards on node %d", node.ID)
+		}
+	}
+}

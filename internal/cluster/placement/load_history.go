@@ -7,14 +7,18 @@ import (
 	"github.com/driftproof/driftproof/internal/cluster/reporting"
 )
 
-// minSustainedCount exceeds the two measurements that a short burst can straddle.
-const minSustainedCount = 3
+const (
+	// minSustainedCount exceeds the two measurements that a short burst can straddle.
+	minSustainedCount = 3
+	// maxBusyPause exceeds the dip in utilization that a handover of leaderships or a late report causes.
+	maxBusyPause = 5 * time.Second
+)
 
 // LoadHistory tells a shard's lasting load from a burst.
 type LoadHistory struct {
 	Nodes ReplicaSetLoad
-	// busySince is zero unless the shard's nodes have been busy from then on, and its rate has not jumped.
-	busySince time.Time
+	// The shard's nodes have been busy from busySince to busyAt, with no pause of maxBusyPause, and its rate has not jumped.
+	busySince, busyAt time.Time
 	// A rate that has jumped from rateBeforeBurst may be a burst until burstUntil, unless it makes a node busy.
 	rateBeforeBurst float64
 	burstUntil      time.Time
@@ -37,9 +41,11 @@ func (h *LoadHistory) ObserveRate(previous, current float64, now time.Time, burs
 
 // ObserveNodes takes the load of the shard's nodes at a planning pass.
 func (h *LoadHistory) ObserveNodes(nodes ReplicaSetLoad, now time.Time) {
-	h.Nodes, h.busySince = nodes, cmp.Or(h.busySince, now)
-	if !nodes.IsBusy {
-		h.busySince = time.Time{}
+	if h.busySince.IsZero() || (!h.Nodes.IsBusy && now.Sub(h.busyAt) >= maxBusyPause) {
+		h.busySince = now
+	}
+	if h.Nodes = nodes; nodes.IsBusy {
+		h.busyAt = now
 	}
 	if nodes.IsOverloaded || (nodes.HasBusyNode() && h.sustainedCount >= minSustainedCount) {
 		h.burstUntil = time.Time{}
@@ -59,5 +65,8 @@ func (h *LoadHistory) ExcludeBurst(rate float64, now time.Time) float64 {
 
 // GetBusyDuration returns how long the shard's nodes have been busy with its present load.
 func (h *LoadHistory) GetBusyDuration(now time.Time) time.Duration {
+	if !h.Nodes.IsBusy {
+		return 0
+	}
 	return now.Sub(cmp.Or(h.busySince, now))
 }

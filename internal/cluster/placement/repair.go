@@ -77,9 +77,10 @@ func (p *planner) transferTowardLearner(shard *ShardView) bool {
 	return true
 }
 
-// canKeepLearner waits for a silent node only if the voter that the learner replaces is not live either.
+// canKeepLearner waits for a silent node only if the learner adds a voter or replaces a lost one. It keeps its shard from splitting and from
+// transferring its leadership, which the other nodes need most when a whole zone is silent.
 func (p *planner) canKeepLearner(node *nodeLoad, learner *wire.Replica) bool {
-	isOptional := learner.ReplacesNodeId != 0 && p.getNode(keyspace.NodeID(learner.ReplacesNodeId)).State == NodeLive
+	isOptional := learner.ReplacesNodeId != 0 && !p.getNode(keyspace.NodeID(learner.ReplacesNodeId)).isLost()
 	return !node.isLost() && !node.isLeaving() && !node.IsDiskFull && (node.State != NodeSilent || !isOptional)
 }
 

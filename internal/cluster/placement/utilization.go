@@ -15,8 +15,10 @@ const (
 	busyUtilization = 2.0 / 3
 	// Busy nodes give up load down to relievedUtilization, or to the mean if that is more.
 	relievedUtilization = 0.5
-	// Other work on the cores makes a shard busy only if its nodes have over hotRateRatio times the mean rate.
+	// Other work on the cores makes a shard busy only if its nodes have over excessRateRatio times the mean rate.
 	// All machines of a cluster can have as much, and moves between them would only add the work of the copies.
+	excessRateRatio = 9.0 / 8
+	// A leader with hotRateRatio times its share splits a shard without waiting for a steady key.
 	hotRateRatio = 4.0 / 3
 	// The latency limit is writeLatencyLimit, or latencyLimitRatio times the lower quartile of the nodes' median writes if that is more.
 	writeLatencyLimit = 20 * time.Millisecond
@@ -25,8 +27,9 @@ const (
 	minRateTolerance = 0.08
 	// A load that has lasted some time is expected to last as long again. A copy is therefore worth starting once the load has lasted
 	// as long as the copy takes at copyBytesPerSecond. Nodes that can still serve it also wait for their unused share of headroomDelay.
+	// That wait falls with the square of their excess rate: a node batches more under load, so it is about as utilized at three times the mean.
 	headroomDelay      = time.Minute
-	copyBytesPerSecond = 16 << 20
+	copyBytesPerSecond = 64 << 20
 )
 
 // Utilization has 0 <= process <= machine <= 1. machine also counts the other work on the node's cores.
@@ -91,6 +94,8 @@ type ReplicaSetLoad struct {
 	IsOverloaded bool
 	// relievedRate is the mean rate at which busy nodes would have relievedUtilization.
 	relievedRate float64
+	// excessRatio is their mean rate over that of the cluster.
+	excessRatio float64
 }
 
 // HasBusyNode reports whether any of the nodes is busy.
@@ -104,23 +109,27 @@ type MeasuredNode struct {
 
 // MeasureReplicaSet takes the cluster's mean rate for each node. A learner takes no load, so adding one must not make the shard look relieved.
 func MeasureReplicaSet(descriptor *wire.Descriptor, nodes map[keyspace.NodeID]MeasuredNode, clusterRate float64) (load ReplicaSetLoad) {
-	var mean Utilization
+	var mean, healthyMean Utilization
 	var meanRate, nodeCount, healthyCount float64
 	for _, replica := range descriptor.Replicas {
 		if node, isMeasured := nodes[replica.Node()]; isMeasured && replica.Role != wire.Role_ROLE_LEARNER {
 			metrics := node.Metrics
 			if metrics.GetDegradation() == nil {
 				healthyCount++
-				mean.AddSample(node.Utilization, 1/healthyCount)
+				healthyMean.AddSample(node.Utilization, 1/healthyCount)
 			}
 			nodeCount++
+			mean.AddSample(node.Utilization, 1/nodeCount)
 			meanRate += (float64(metrics.GetOperationRate()-metrics.GetOverloadedRate()) - meanRate) / nodeCount
 			load.highestUtilization = max(load.highestUtilization, node.Utilization.machine)
 			load.IsOverloaded = load.IsOverloaded || metrics.GetOverloadedRate() > 0
 		}
 	}
+	if healthyCount > 0 { // An overload can degrade all nodes.
+		mean = healthyMean
+	}
 	share := mean.Process
-	if meanRate > hotRateRatio*clusterRate {
+	if load.excessRatio = meanRate / max(clusterRate, 1); load.excessRatio > excessRateRatio {
 		share = mean.machine
 	}
 	if load.IsBusy = share >= busyUtilization; load.IsBusy {
@@ -131,7 +140,8 @@ func MeasureReplicaSet(descriptor *wire.Descriptor, nodes map[keyspace.NodeID]Me
 
 // isWorthMoving reports whether the shard's load justifies a copy of all its replicas.
 func (s *ShardView) isWorthMoving() bool {
-	return s.BusyFor.Seconds()-(1-s.Nodes.highestUtilization)*headroomDelay.Seconds() > float64(s.Load.SizeBytes)*float64(len(s.members))/copyBytesPerSecond
+	excessRatio := max(1, s.Nodes.excessRatio)
+	return s.BusyFor.Seconds()-(1-s.Nodes.highestUtilization)*headroomDelay.Seconds()/(excessRatio*excessRatio) > float64(s.Load.SizeBytes)*float64(len(s.members))/copyBytesPerSecond
 }
 
 // getRateTolerance returns how far from meanRate the node's load may be. The last term exceeds the noise of random arrivals.

@@ -29,8 +29,8 @@ func TestLargerShardNeedsALongerLoadToMove(t *testing.T) {
 		}
 		return m.converge(t)
 	}
-	require.Zero(t, countMoves(headroomDelay+29*time.Second))
-	require.Equal(t, 4*3, countMoves(headroomDelay+31*time.Second))
+	require.Zero(t, countMoves(headroomDelay+7*time.Second))
+	require.Equal(t, 4*3, countMoves(headroomDelay+8*time.Second))
 }
 
 func TestGrowthMovesNothingOnceTheNewNodeHasItsShare(t *testing.T) {

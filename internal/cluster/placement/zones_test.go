@@ -156,3 +156,15 @@ func TestZoneIsReplacedByAnother(t *testing.T) {
 		require.Equal(t, 3, m.countZones(shard.Descriptor))
 	}
 }
+
+func TestLearnerInASilentZoneDoesNotBlockItsShard(t *testing.T) {
+	m := newModel(t, 2, 2, 2, 2)
+	descriptor := m.Shards[1].Descriptor
+	descriptor.Replicas = append(descriptor.Replicas, &wire.Replica{NodeId: 2, ReplicaId: 4, Role: wire.Role_ROLE_LEARNER, ReplacesNodeId: 1})
+	m.setState(NodeSilent, 1, 2)
+	m.Shards[1].IsReady, m.Shards[1].Leader = true, 3
+	removesLearner := func(planned Action) bool { return planned.Descriptor == descriptor && planned.Remove == 2 }
+	require.True(t, slices.ContainsFunc(m.plan(), removesLearner))
+	m.Nodes[0].State = NodeDead
+	require.False(t, slices.ContainsFunc(m.plan(), removesLearner), "a repair waits for its learner")
+}
