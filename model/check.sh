@@ -29,6 +29,7 @@ list_cases() {
 	echo pass release.pml MAX_LOSSES=4
 	echo pass multi_get.pml
 	echo pass locked_read.pml
+	echo pass late_attempt.pml
 	echo pass watch.pml
 	echo pass expiry.pml
 	echo pass retention.pml
@@ -100,6 +101,9 @@ list_cases() {
 	done
 	for mutant in COMMIT_BELOW_SCAN UNCHECKED_MULTI_GET; do
 		echo fail locked_read.pml MUTANT=$mutant
+	done
+	for mutant in RENEW_AFTER_UNKNOWN_OUTCOME ACCEPT_ZERO NO_FIRST_ATTEMPT; do
+		echo fail late_attempt.pml MUTANT=$mutant
 	done
 	for mutant in NO_RAISED_HIGH_WATER ABOVE_CEILING IGNORE_PENDING_WRITE POLL_AFTER_TRANSFER POLL_DURING_SPLIT STAMP_NOT_ACQUIRED \
 		IGNORE_LAST_STAMP IGNORE_END_STAMP ID_FROM_TERM SPLIT_DROPS_LINEAGES; do

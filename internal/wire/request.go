@@ -32,6 +32,10 @@ func (r *Request) IsRateLimited() bool {
 		(r.Operation != Operation_OPERATION_READ_TIMESTAMP || len(r.CheckedKeys) > 0) && !r.Poll.GetSpansTenants() && !r.SkipsChangedKeys
 }
 
+// HasZeroFirstAttempt reports whether the caller of an API has named the first attempt 0, which is encoded as 1.
+// No shard applies such a write, so its caller may replace that timestamp even after a lost response (T11).
+func (r *Request) HasZeroFirstAttempt() bool { return r.HasIdempotencyKey && r.FirstAttempt == 1 }
+
 // IsWrite reports whether the request has EffectWrite.
 func (r *Request) IsWrite() bool { return r.Operation.GetProperties().Effect == EffectWrite }
 

@@ -110,6 +110,23 @@ func TestWriteIsRefusedOnceCleanupHasPassedItsFirstAttempt(t *testing.T) {
 	require.Equal(t, map[string]string{"key": "created"}, f.readTenant(tenant))
 }
 
+// The Python and Node.js clients rely on this to replace that first attempt after a lost response.
+func TestFirstAttemptOfZeroIsRefusedBeforeAnyCleanup(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Config{NodeCount: 1})
+	tenant, api := f.createTenant("acme"), dialGRPC(t, f.Nodes[0])
+	_, err := tenant.SplitShard(t.Context(), []byte("m"))
+	require.NoError(t, err)
+	_, err = api.Put(t.Context(), &pb.PutRequest{Tenant: "acme", Key: []byte("a"), Value: []byte("1"), IdempotencyKey: "once", FirstAttempt: new(uint64)})
+	require.ErrorContains(t, err, "stale_attempt")
+	items := []*pb.AtomicItem{{Key: []byte("a"), Value: []byte("1")}, {Key: []byte("z"), Value: []byte("1")}}
+	for count := range items {
+		_, err = api.Transact(t.Context(), &pb.TransactRequest{Tenant: "acme", Items: items[:count+1], IdempotencyKey: "once", FirstAttempt: new(uint64)})
+		require.ErrorContains(t, err, "stale_attempt")
+	}
+	require.Empty(t, f.readTenant(tenant))
+}
+
 func TestRepeatWithoutAFirstAttemptIsNotAppliedAfterTheRetention(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, fastCleanup)

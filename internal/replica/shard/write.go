@@ -169,7 +169,7 @@ func (r *Replica) findEarlierOutcome(call *Call, timestamp hlc.Timestamp) (*wire
 		return describeFence(fence), nil
 	case duplicate != nil:
 		return duplicate, nil
-	case request.FirstAttempt < r.state.Watermark:
+	case request.FirstAttempt < r.state.Watermark || request.HasZeroFirstAttempt():
 		return &wire.Response{Code: wire.Code_CODE_STALE_ATTEMPT, Timestamp: uint64(timestamp)}, nil
 		// safeguard: tenant-fence
 	case fence != nil:

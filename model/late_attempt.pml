@@ -1,0 +1,69 @@
+/*
+ * One write of the Python or Node.js client (clients/python/driftproof/_first_attempt.py), and the shard's checks
+ * (findEarlierOutcome in internal/replica/shard/write.go). Each sent attempt can arrive at any time, and repeatedly.
+ * The shard's time and its watermark jump arbitrarily, and the watermark removes the result. The write must apply at most once.
+ */
+
+#define LAST_TIME 6
+
+/* -DMUTANT=NAME removes one safeguard. */
+#define RENEW_AFTER_UNKNOWN_OUTCOME 1
+#define ACCEPT_ZERO                 2
+#define NO_FIRST_ATTEMPT            3
+#ifndef MUTANT
+#define MUTANT 0
+#endif
+#define IS_MUTANT(name) (MUTANT == name)
+
+byte highWater, watermark, appliedAt, firstAttempt;
+/* isSent is indexed by the first attempt that an attempt names. */
+bool isSent[LAST_TIME + 1];
+bool isStale, mayBeApplied;
+
+inline evaluateAttempt(named) {
+	isStale = false;
+	if
+	:: appliedAt > watermark /* The attempt gets the first result. */
+	:: else ->
+		if
+		:: !IS_MUTANT(NO_FIRST_ATTEMPT) && (named < watermark || (named == 0 && !IS_MUTANT(ACCEPT_ZERO))) -> isStale = true
+		:: else ->
+			assert(appliedAt == 0);
+			highWater = (named > highWater -> named : highWater) + 1;
+			appliedAt = highWater
+		fi
+	fi
+}
+
+active proctype runShard() {
+	byte named;
+end:
+	do
+	:: d_step { highWater < LAST_TIME -> highWater++ }
+	:: d_step { watermark < highWater -> watermark++ }
+	:: atomic {
+		select(named : 0 .. LAST_TIME);
+		if
+		:: isSent[named] -> evaluateAttempt(named)
+		:: else
+		fi;
+		named = 0
+	}
+	od
+}
+
+active proctype runClient() {
+	/* The session's timestamp can come from a shard that is ahead. */
+	select(firstAttempt : 0 .. LAST_TIME);
+	do
+	:: isSent[firstAttempt] = true; mayBeApplied = firstAttempt != 0 /* The response is lost. */
+	:: atomic {
+		evaluateAttempt(firstAttempt);
+		isSent[firstAttempt] = true;
+		if
+		:: isStale && highWater <= LAST_TIME && (!mayBeApplied || IS_MUTANT(RENEW_AFTER_UNKNOWN_OUTCOME)) -> firstAttempt = highWater
+		:: else -> break
+		fi
+	}
+	od
+}
