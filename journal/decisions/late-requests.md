@@ -35,21 +35,38 @@ None was built, so none has numbers.
 | `Driftproof-After` as the timestamp | It needs no new header, but refuses every existing program whose session is idle or that shares a setting with another |
 | One record for the whole catalog | Every concurrent creation of a tenant would be repeated |
 
-## What remains
+## Requests that name no timestamp
 
-- A plain HTTP or gRPC request that destroys nothing, such as a new limit, works without the header as before, and can then apply late
-  (`TestLateChangeWithoutAFirstAttemptUndoesNoLaterOne`). Only requiring the header would stop that, which breaks every released program that sets a limit.
-- A write with an idempotency key and no first attempt applies again once the retention has passed (`TestRepeatWithoutAFirstAttemptIsNotAppliedAfterTheRetention`).
-  A node cannot tell it from a new write. A fix must keep every key forever, or refuse all such writes, which breaks every released HTTP and gRPC program that uses a key.
-- A request whose outcome is unknown can still apply within 10 minutes, if no other request for its subject follows.
-- After `stale_attempt` and an unknown outcome, the Python and Node.js clients continue from the current timestamp less the call's age and 2 s. That is wrong only if
-  the call has outlasted the retention and the cluster's time has also jumped ahead during it. An exact rule would return `outcome_unknown` whenever an idle
-  client's first node fails, or cost each idle client a read before its write (`TestRepeatStaysBelowAnAppliedAttemptAfterTheTimeHasJumped`).
+Two wrong answers remain for plain HTTP and gRPC callers that omit the first attempt. Neither has a fix that keeps the released programs working.
+
+**A change that destroys no data can undo a later one** (`TestLateChangeWithoutAFirstAttemptUndoesNoLaterOne`). In one history, an operator sets a limit to 7,000 and then sends the released docs' request for 50.
+In another, that request was sent first, and a proxy delivers it second, on a new connection. Every node receives the same bytes at the same times in both, so it applies the request in both or in neither.
+Refusing it is the only fix.
+
+**A write with an idempotency key applies again after the retention** (`TestRepeatWithoutAFirstAttemptIsNotAppliedAfterTheRetention`, and the mutant `NO_FIRST_ATTEMPT` of `model/late_attempt.pml`).
+The delayed attempt differs from a new write only in that its key was used before. No attempt reveals that another is under way, and the caller chooses the keys. So a shard that accepts every new key and no old one must remember all of them, forever.
+With bounded storage it must eventually refuse new writes, or accept an old one.
+
+None of these options was built.
+
+| Option | Why it lost |
+| --- | --- |
+| Refuse every such request | It ends the quick start's `curl` that creates a tenant, and fails every write of the released Python and Node.js clients, and of each program that follows the released advice to send a key. The quickest repair for such a program is to drop the key, which makes every retry unsafe |
+| Keep each key forever | The 16-byte IDs alone are 14 GB a day on each replica at 10,000 writes a second, and no delete frees them. A full disk in plain use is worse than a repeat that needs a delay above the retention |
+| Keep each key for a day | It only moves the limit, as a longer retention for the tenant already does, and stores 96 times as many records as the default 15 minutes do |
+| Treat `Driftproof-After` as the first attempt, and answer with a code that released programs retry | It does nothing for a request without a session. An idle session would get a 503 from a healthy cluster, and a program that repeats its request unchanged would never succeed |
+| Apply a request only at its second arrival | Two delayed attempts pass it |
+| Check that the connection is still open, or when its data arrived | It sees no delay in a proxy |
+
+So both stay. Refusal is kept for the requests that destroy data, where one late request costs more than the break. What the others can do is within the released contract: a key lasts "at least for the retention period",
+and a request with an unknown outcome may take effect later. A caller closes both gaps with one header, and a first attempt of 0 gets it the value.
+
+A request that names its first attempt, and whose outcome is unknown, can still apply within 10 minutes if no other request for its subject follows.
 
 ## Cost
 
 A change of the catalog takes one more read, of a timestamp under the leader's lease, and stores one more key for up to 70 minutes. Gets and puts send nothing more in Go.
-The first Python or Node.js write of a session that has been idle for longer than the retention, or has seen no timestamp, takes two round trips.
+The first Python or Node.js write of a session that has been idle for a minute, or has seen no timestamp, takes [two round trips](../bugs/client-repeat-after-a-time-jump.md).
 N5 needs cluster version 5.
 
 An old first attempt at first made the shard search every later version of the key for a duplicate. On a key with 200,000 versions, the median put took 18.3 ms instead of 1.1.

@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/client"
-	"github.com/driftproof/driftproof/internal/testing/knownissue"
 	"github.com/driftproof/driftproof/internal/tools/localcluster"
 )
 
@@ -62,12 +61,36 @@ func TestRepeatStaysBelowAnAppliedAttemptAfterTheTimeHasJumped(t *testing.T) {
 			e.Header().Set("Driftproof-Timestamp", appliedAt.Add(time.Hour).String())
 			makeResponse(http.StatusPreconditionFailed, `{"code": "stale_attempt", "message": "injected"}`)(e)
 		}, makeRefusal("disk_full"))
-		store.driver.runCalls(tenant.makeCall("put", "a", []byte("2")))
+		require.Equal(t, "outcome_unknown", store.driver.runCalls(tenant.makeCall("put", "a", []byte("2")))[0].Error.Code)
 		exchanges := p.listExchanges()
 		firstAttempt, err := strconv.ParseUint(exchanges[len(exchanges)-1].request.Header.Get("Driftproof-First-Attempt"), 10, 64)
 		require.NoError(t, err)
-		require.LessOrEqual(knownissue.ExpectFailure(t), client.Timestamp(firstAttempt), appliedAt, "the repeat would apply the write again")
+		require.LessOrEqual(t, client.Timestamp(firstAttempt), appliedAt, "the repeat would apply the write again")
 	}
+}
+
+// An earlier response has reported one write as unknown, so no later refusal of the batch may replace its first attempt.
+func (f *fixture) checkBatchKeepsItsFirstAttempt(t *testing.T) {
+	p, _, tenant := f.startProxiedTenant(t)
+	refusal := `{"code": "stale_attempt", "message": "injected"}`
+	for _, refuse := range []fault{makeResponse(http.StatusOK, `{"results": [`+refusal+`]}`), makeResponse(http.StatusPreconditionFailed, refusal)} {
+		p.setFaults(makeResponse(http.StatusOK, `{"results": [{"code": "outcome_unknown", "message": "injected"}]}`), refuse)
+		results := decodeValue[[]writeResult](tenant.tryCall("write_batch", []fields{{"key": "a", "value": []byte("1")}}))
+		require.Equal(t, "outcome_unknown", results[0].Code)
+		require.Len(t, p.listExchanges(), 2)
+	}
+}
+
+// The watermark is still 0, so only the rule for a first attempt of 0 refuses the attempt whose response is lost.
+func (f *fixture) checkFirstWriteAfterALostResponse(t *testing.T) {
+	p, _, tenant := f.startProxiedTenant(t)
+	for _, method := range []string{"write_batch", "transact"} {
+		idle := f.connect(t, p.urls, nil).openObject("open_tenant", tenant.Name, fields{"tenant_id": tenant.ID})
+		p.setFaults(dropResponse)
+		require.Nil(t, idle.driver.runCalls(idle.makeCall(method, []fields{{"key": method, "value": []byte("1")}}))[0].Error)
+		require.Len(t, p.listExchanges(), 3, "expected the lost refusal, its repeat, and an attempt with the refusal's timestamp")
+	}
+	require.Equal(t, []string{"transact=1", "write_batch=1"}, tenant.scanItems(nil))
 }
 
 func checkAttemptsBeyondTheRetention(t *testing.T, tested *language) {

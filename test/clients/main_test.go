@@ -132,6 +132,7 @@ func runConformanceSuite(t *testing.T, tested *language) {
 		"PartialBatch": f.checkPartialBatch, "CountPages": f.checkCountPages, "Failover": f.checkFailover, "BrokenWatch": f.checkBrokenWatch,
 		"DelayedRangeDeletion": f.checkDelayedRangeDeletion, "LateCreation": f.checkLateCreation, "KeysForProxies": f.checkKeysForProxies,
 		"ForeignResponses": f.checkForeignResponses, "EarlyRefusal": f.checkEarlyRefusal, "SlowTransfers": f.checkSlowTransfers, "TransactionExpiry": f.checkTransactionExpiry,
+		"BatchKeepsItsFirstAttempt": f.checkBatchKeepsItsFirstAttempt, "FirstWriteAfterALostResponse": f.checkFirstWriteAfterALostResponse,
 		"CreationAfterAFailedAttempt": f.checkCreationAfterAFailedAttempt,
 	} {
 		t.Run(name, check)

@@ -1,6 +1,5 @@
 import { type Fields, formatBody } from "./encoding.js";
 import { combineAttempts, DriftproofError, isRetryable } from "./errors.js";
-import { FirstAttempt } from "./first-attempt.js";
 import { readDocument } from "./responses.js";
 import { type Document, decodeError } from "./results.js";
 import type { Backoff, Request, Response, Session } from "./session.js";
@@ -16,7 +15,7 @@ export async function sendBatch(
   backoff: Backoff,
 ): Promise<(bigint | DriftproofError)[]> {
   const results: (bigint | DriftproofError)[] = [];
-  const firstAttempt = new FirstAttempt(session.timestamp);
+  const firstAttempt = session.makeFirstAttempt();
   let pending = writes.map((fields, index) => ({ fields, index, mayBeApplied: false }));
   for (;;) {
     let response: Response<Document>;
@@ -46,11 +45,14 @@ export async function sendBatch(
     if (pending.length === 0 || !(await backoff.waitForRetry())) {
       return results;
     }
-    if (documents.some((document: Document) => document.code === "stale_attempt")) {
-      const mayBeApplied = pending.some((write) => write.mayBeApplied);
-      firstAttempt.renew(session.timestamp, mayBeApplied);
-    } else {
+    const codes = new Set(documents.map((document: Document) => document.code));
+    if (codes.has("outcome_unknown")) {
+      firstAttempt.recordUnknownOutcome();
+    }
+    if (!codes.has("stale_attempt")) {
       session.leaveNode(response.node);
+    } else if (!firstAttempt.renew(session.timestamp)) {
+      return results;
     }
   }
 }

@@ -3,7 +3,7 @@
 import { types } from "node:util";
 import { DriftproofError } from "./errors.js";
 
-export const LOGICAL_BITS = 18n;
+const LOGICAL_BITS = 18n;
 const MAX_KEY_BYTES = 4 << 10;
 const MAX_VALUE_BYTES = 4 << 20;
 

@@ -7,7 +7,7 @@ import { CallQueue } from "./call-queue.js";
 import type { Node } from "./connections.js";
 import { encodeHeaderValue, type Fields, formatQuery } from "./encoding.js";
 import { combineAttempts, DriftproofError, isRetryable } from "./errors.js";
-import { FirstAttempt } from "./first-attempt.js";
+import { FirstAttempt, MAX_SESSION_AGE_MS } from "./first-attempt.js";
 import { type ContentReader, parseDocument, readDocument, readError } from "./responses.js";
 import { type Document, decodeError } from "./results.js";
 
@@ -77,6 +77,8 @@ export class Session {
   #nodeIndex: number;
   #token: string | undefined;
   #isClosed = false;
+  /** This is when a response last raised timestamp. */
+  #advancedAt = -Infinity;
 
   constructor(nodes: Node[], token: string | undefined, tokenFile: string | undefined, timeoutMs: number) {
     this.timeoutMs = timeoutMs;
@@ -107,6 +109,11 @@ export class Session {
     }
   }
 
+  /** An idle session starts with 0, whose refusal has a current timestamp. */
+  makeFirstAttempt(resultMs = 0): FirstAttempt {
+    return new FirstAttempt(performance.now() - this.#advancedAt > MAX_SESSION_AGE_MS ? 0n : this.timestamp, resultMs);
+  }
+
   /** Continues with the next node, unless another call has done so. */
   leaveNode(node: Node): void {
     if (this.#currentNode === node) {
@@ -122,11 +129,7 @@ export class Session {
   async sendWrite(request: Request, idempotencyKey: string = randomUUID(), resultMs = 0): Promise<Document> {
     const headers = { ...request.headers, "Idempotency-Key": idempotencyKey };
     const response = await this.runCall(request, (backoff) =>
-      this.sendAttempts(
-        { ...request, headers, isWrite: true, firstAttempt: new FirstAttempt(this.timestamp, resultMs) },
-        backoff,
-        readDocument,
-      ),
+      this.sendAttempts({ ...request, headers, isWrite: true, firstAttempt: this.makeFirstAttempt(resultMs) }, backoff, readDocument),
     );
     return response.content;
   }
@@ -157,10 +160,11 @@ export class Session {
           throw error;
         }
         mayBeApplied ||= request.isWrite === true && error.code === "outcome_unknown";
-        if (error.code === "stale_attempt") {
-          request.firstAttempt?.renew(this.timestamp, mayBeApplied);
+        if (error.code === "outcome_unknown") {
+          request.firstAttempt?.recordUnknownOutcome();
         }
-        if (!(await this.#prepareRetry(error, node, token, backoff)) || (mayBeApplied && request.isUnrepeatable)) {
+        const isTooLate = error.code === "stale_attempt" && request.firstAttempt?.renew(this.timestamp) === false;
+        if (isTooLate || !(await this.#prepareRetry(error, node, token, backoff)) || (mayBeApplied && request.isUnrepeatable)) {
           throw combineAttempts(error, mayBeApplied);
         }
       }
@@ -237,7 +241,10 @@ export class Session {
 
   async #receiveResponse(attempt: Attempt, request: Request): Promise<http.IncomingMessage> {
     const response = await attempt.send(request.body);
-    this.observeTimestamp(BigInt(String(response.headers["driftproof-timestamp"] ?? 0)));
+    const timestamp = BigInt(String(response.headers["driftproof-timestamp"] ?? 0));
+    if (timestamp > this.timestamp) {
+      [this.timestamp, this.#advancedAt] = [timestamp, performance.now()];
+    }
     if ((response.statusCode ?? 0) >= 300) {
       throw await readError(attempt, response);
     }

@@ -4,14 +4,13 @@ import dataclasses
 
 from ._encoding import Fields, format_body
 from ._errors import DriftproofError, combine_attempts, is_retryable
-from ._first_attempt import FirstAttempt
 from ._results import decode_error
 from ._session import Backoff, Request, Session
 
 
 def send_batch(session: Session, request: Request, writes: list[Fields]) -> list[int | DriftproofError]:
     """Each of writes has an idempotency key. A node refuses all that follow an unfinished write of their key, so the order is kept."""
-    backoff, first_attempt = Backoff(session.timeout_seconds), FirstAttempt(session.timestamp)
+    backoff, first_attempt = Backoff(session.timeout_seconds), session.make_first_attempt()
     results: dict[int, int | DriftproofError] = {}
     pending_indexes = list(range(len(writes)))
     unknown_indexes: set[int] = set()
@@ -38,8 +37,10 @@ def send_batch(session: Session, request: Request, writes: list[Fields]) -> list
                 retried_codes.add(failure.code)
         if not pending_indexes or not backoff.wait_for_retry():
             break
-        if "stale_attempt" in retried_codes:
-            first_attempt.renew(session.timestamp, bool(unknown_indexes))
-        else:
+        if "outcome_unknown" in retried_codes:
+            first_attempt.record_unknown_outcome()
+        if "stale_attempt" not in retried_codes:
             session.leave_node(response.node)
+        elif not first_attempt.renew(session.timestamp):
+            break
     return [results[index] for index in range(len(writes))]

@@ -2,6 +2,7 @@
 
 import contextlib
 import http.client
+import math
 import os
 import random
 import secrets
@@ -16,7 +17,7 @@ from typing import Any
 from ._connections import Node, write_request
 from ._encoding import Fields, encode_header_value, format_query
 from ._errors import DriftproofError, combine_attempts, is_retryable
-from ._first_attempt import FirstAttempt
+from ._first_attempt import MAX_SESSION_AGE_SECONDS, FirstAttempt
 from ._responses import parse_document, read_document, read_error
 from ._results import decode_error
 
@@ -71,6 +72,8 @@ class Session:
 
     def __init__(self, nodes: list[Node], token: str | None, token_file: Path | None, timeout_seconds: float) -> None:
         self.timestamp = 0
+        # This is when a response last raised timestamp.
+        self._advanced_at = -math.inf
         self.timeout_seconds = timeout_seconds
         self._nodes, self._node_index = nodes, random.randrange(len(nodes))
         self._token_file = token_file
@@ -92,6 +95,11 @@ class Session:
         with self._lock:
             self.timestamp = max(self.timestamp, timestamp)
 
+    def make_first_attempt(self, result_milliseconds: int = 0) -> FirstAttempt:
+        """An idle session starts with 0, whose refusal has a current timestamp."""
+        is_idle = time.monotonic() - self._advanced_at > MAX_SESSION_AGE_SECONDS
+        return FirstAttempt(0 if is_idle else self.timestamp, result_milliseconds)
+
     def leave_node(self, node: Node) -> None:
         """Continue with the next node, unless another call has done so."""
         with self._lock:
@@ -104,7 +112,7 @@ class Session:
     def send_write(self, request: Request, idempotency_key: str | None = None, result_milliseconds: int = 0) -> Any:
         """Every attempt has the same key, so a repeat returns the first result."""
         request.headers["Idempotency-Key"] = idempotency_key or make_idempotency_key()
-        request.is_write, request.first_attempt = True, FirstAttempt(self.timestamp, result_milliseconds)
+        request.is_write, request.first_attempt = True, self.make_first_attempt(result_milliseconds)
         return self.fetch_document(request)
 
     def send_request(
@@ -119,9 +127,11 @@ class Session:
                     return Response(node, read_content(response), may_be_applied)
             except DriftproofError as error:
                 may_be_applied |= request.is_write and error.code == "outcome_unknown"
-                if error.code == "stale_attempt" and request.first_attempt:
-                    request.first_attempt.renew(self.timestamp, may_be_applied)
-                if not self._prepare_retry(error, node, token, backoff) or (may_be_applied and not request.is_idempotent):
+                first_attempt = request.first_attempt
+                if first_attempt and error.code == "outcome_unknown":
+                    first_attempt.record_unknown_outcome()
+                is_too_late = first_attempt and error.code == "stale_attempt" and not first_attempt.renew(self.timestamp)
+                if is_too_late or not self._prepare_retry(error, node, token, backoff) or (may_be_applied and not request.is_idempotent):
                     raise combine_attempts(error, may_be_applied) from error.__cause__
 
     def stream_documents(self, request: Request, backoff: Backoff, idle_seconds: float) -> Generator[Any, None, None]:
@@ -177,7 +187,9 @@ class Session:
                 with contextlib.suppress(ConnectionError, ssl.SSLEOFError):
                     write_request(connection, request.method, target, request.body, headers)
                 response = cleanup.enter_context(connection.getresponse())
-                self.observe_timestamp(int(response.headers.get("Driftproof-Timestamp", 0)))
+                if (timestamp := int(response.headers.get("Driftproof-Timestamp", 0))) > self.timestamp:
+                    self.observe_timestamp(timestamp)
+                    self._advanced_at = time.monotonic()
                 error = None if response.status < http.client.MULTIPLE_CHOICES else read_error(response, failure_code)
                 if not error:
                     yield response
