@@ -2,6 +2,7 @@ package kvclient
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -83,38 +84,23 @@ func (w *bulkWrite) divideWrites(ctx context.Context, indexes []int) (parts [][]
 	return parts
 }
 
-// sendPart repeats the imported writes that a concurrent one has displaced. That may have depended on the old value, so it cannot count as the later.
 func (w *bulkWrite) sendPart(ctx context.Context, indexes []int) {
-	skipped := w.sendWrites(ctx, indexes)
-	if len(skipped) == 0 || !w.writes[skipped[0]].IsImported {
-		return
-	}
-	for deadline := w.tenant.session.db.runtime.Now().Add(wire.DefaultTimeout); len(skipped) > 0; skipped = w.sendWrites(ctx, skipped) {
-		if w.tenant.session.db.runtime.Now().After(deadline) {
-			w.recordFailure(skipped, wire.Errorf(wire.Code_CODE_UNAVAILABLE, "other clients wrote key %.128q during each attempt for %v", w.writes[skipped[0]].Key, wire.DefaultTimeout))
-			return
-		}
+	if w.writes[indexes[0]].IsImported {
+		w.importPart(ctx, indexes)
+	} else {
+		w.sendWrites(ctx, indexes, importAttempt{})
 	}
 }
 
-// sendWrites returns the indexes of the writes that KeepsLaterWrites has skipped.
-func (w *bulkWrite) sendWrites(ctx context.Context, indexes []int) (skipped []int) {
+// sendWrites returns the writes that KeepsLaterWrites has skipped.
+func (w *bulkWrite) sendWrites(ctx context.Context, indexes []int, attempt importAttempt) (skipped skippedWrites) {
 	t := w.tenant
-	var leaders leaderSummary
-	// The first attempt is then above every acknowledged write, so the shard keeps only those that are concurrent or later.
-	if first, last := &w.writes[indexes[0]], &w.writes[indexes[len(indexes)-1]]; first.IsImported {
-		var err error
-		if leaders, err = t.session.describeLeaders(ctx, makeInclusiveSpan(t.pinnedID, first.Key, last.Key)); err != nil {
-			w.recordFailure(indexes, err)
-			return nil
-		}
-	}
 	storage, steps := make([]wire.TransactionStep, len(indexes)), make([]*wire.TransactionStep, len(indexes))
 	for position, index := range indexes {
 		write, step := &w.writes[index], &storage[position]
 		step.Operation, step.Key, step.Value, step.Expiry = write.encodeOperation(), write.Key, write.Value, write.Expiry.encode()
 		step.Condition, step.ExpectedTimestamp = write.encodeCondition()
-		if expiresAt := hlc.Timestamp(step.Expiry.GetTimestamp()); expiresAt != 0 && expiresAt <= leaders.passedTime {
+		if expiresAt := hlc.Timestamp(step.Expiry.GetTimestamp()); expiresAt != 0 && expiresAt <= attempt.passedTime {
 			step.Operation, step.Value, step.Expiry = wire.Operation_OPERATION_DELETE, nil, nil
 		}
 		steps[position] = step
@@ -125,6 +111,7 @@ func (w *bulkWrite) sendWrites(ctx context.Context, indexes []int) (skipped []in
 			Operation: wire.Operation_OPERATION_BULK_WRITE, TenantId: uint64(t.pinnedID), Key: first.Key, Steps: steps,
 			After: uint64(max(t.session.Timestamp(), t.findKnown().CreatedAt)), RequestId: first.deriveRequestID(), IgnoresGroupLimit: first.IgnoresGroupLimit,
 			SkipsChangedKeys: first.SkipsChangedKey, KeepsLaterWrites: first.KeepsLaterWrite || first.IsImported,
+			Since: uint64(attempt.since), ReaderId: attempt.holdID, HoldMs: uint32(attempt.hold.Milliseconds()),
 		})
 		if _, err := t.finishWrite(response); err != nil {
 			w.recordFailure(indexes, err)
@@ -132,8 +119,9 @@ func (w *bulkWrite) sendWrites(ctx context.Context, indexes []int) (skipped []in
 		}
 		w.recordUnmatched(int(response.UnmatchedCount))
 		for _, position := range response.SkippedIndexes {
-			skipped = append(skipped, indexes[position])
+			skipped.indexes = append(skipped.indexes, indexes[position])
 		}
+		skipped.since = cmp.Or(skipped.since, hlc.Timestamp(response.SkippedAt)) // The session has raised the following shards above it.
 		indexes, steps = indexes[response.ItemCount:], steps[response.ItemCount:]
 	}
 	return skipped

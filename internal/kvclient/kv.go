@@ -33,6 +33,7 @@ type DB struct {
 	estimatedTenantCount atomic.Int64
 	// acceptsBulkWrites is set once a leader has said so.
 	acceptsBulkWrites atomic.Bool
+	leaderReads       leaderReads
 }
 
 // New returns a DB that sends its requests through router.

@@ -109,9 +109,8 @@ func (m *multiGet) readCurrent(ctx context.Context, view readView) *wire.Respons
 			return response
 		}
 		if err == nil {
-			// The hold outlasts an attempt like the last one with a margin, and grows in case it has not.
 			now := m.db.runtime.Now()
-			hold, startedAt = min(max(minWriteHold, 4*now.Sub(startedAt), 2*hold), wire.MaxWriteHold), now
+			hold, startedAt = min(computeWriteHold(now.Sub(startedAt), hold), wire.MaxWriteHold), now
 			m.readerID = m.db.runtime.Uint64()
 			if round.hasLocks { // A transaction in progress would commit above the timestamp of the round that waits for it.
 				_, err = m.visitShards(ctx, view, &keyCheck{hold: hold, drainsLocks: true})
@@ -125,6 +124,11 @@ func (m *multiGet) readCurrent(ctx context.Context, view readView) *wire.Respons
 		}
 		view.at, view.isResolved = round.timestamp, false
 	}
+}
+
+// computeWriteHold returns a hold that outlasts an attempt like the last one with a margin, and grows in case the previous one has not.
+func computeWriteHold(attemptDuration, previousHold time.Duration) time.Duration {
+	return max(minWriteHold, 4*attemptDuration, 2*previousHold)
 }
 
 // describeAttempts adds the repeats to a timeout, whose cause they may be.

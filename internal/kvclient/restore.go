@@ -136,6 +136,9 @@ type leaderSummary struct {
 	// Every expiry at or below passedTime is due (E2).
 	passedTime            hlc.Timestamp
 	acceptsRollbackFences bool
+	// lowestTimestamp is the lowest of the reads, and lowestSpan the whole span of its shard.
+	lowestTimestamp hlc.Timestamp
+	lowestSpan      keyspace.Span
 }
 
 // describeLeaders also raises the session above every write to span that has been acknowledged (T9).
@@ -147,6 +150,9 @@ func (s *Session) describeLeaders(ctx context.Context, span keyspace.Span) (summ
 		s.Observe(hlc.Timestamp(response.Timestamp))
 		summary.passedTime = max(summary.passedTime, hlc.Timestamp(response.PassedTime))
 		summary.acceptsRollbackFences = summary.acceptsRollbackFences || response.AcceptsRollbackFences
+		if timestamp := hlc.Timestamp(response.Timestamp); summary.lowestTimestamp == 0 || timestamp < summary.lowestTimestamp {
+			summary.lowestTimestamp, summary.lowestSpan = timestamp, response.Route.Shard.Span()
+		}
 	})
 	return summary, err
 }

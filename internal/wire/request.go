@@ -17,6 +17,8 @@ const (
 	MaxCheckedKeys = 1000
 	// MaxWriteHold bounds hold_ms, and with it the time for which readers can delay a write.
 	MaxWriteHold = 100 * time.Millisecond
+	// MaxImportHold is the same for a bulk write. It is the longest round trip that a client supports.
+	MaxImportHold = 2 * time.Second
 )
 
 // IsSheddable reports whether an overloaded node may refuse the request.

@@ -481,6 +481,7 @@ type Request struct {
 	// A bulk write skips each key that a client has written above first_attempt (I1). From cluster version 4 on.
 	SkipsChangedKeys bool `protobuf:"varint,460,opt,name=skips_changed_keys,json=skipsChangedKeys,proto3" json:"skips_changed_keys,omitempty"`
 	// As skips_changed_keys, without its exemptions and its fence, so that a delayed bulk write undoes nothing (A4). An earlier build ignores it.
+	// An import compares with since instead of first_attempt. It ends the hold of reader_id, and holds other writes to the skipped keys for up to hold_ms.
 	KeepsLaterWrites bool `protobuf:"varint,462,opt,name=keeps_later_writes,json=keepsLaterWrites,proto3" json:"keeps_later_writes,omitempty"`
 	// A timestamp read also returns passed_time and accepts_rollback_fences.
 	DescribesLeader bool `protobuf:"varint,461,opt,name=describes_leader,json=describesLeader,proto3" json:"describes_leader,omitempty"`
@@ -1751,6 +1752,8 @@ type Response struct {
 	UnmatchedCount uint64      `protobuf:"varint,150,opt,name=unmatched_count,json=unmatchedCount,proto3" json:"unmatched_count,omitempty"`
 	// The steps that keeps_later_writes has skipped.
 	SkippedIndexes []uint32 `protobuf:"varint,152,rep,packed,name=skipped_indexes,json=skippedIndexes,proto3" json:"skipped_indexes,omitempty"`
+	// The timestamp at which the first of them was skipped, or 0.
+	SkippedAt uint64 `protobuf:"fixed64,153,opt,name=skipped_at,json=skippedAt,proto3" json:"skipped_at,omitempty"`
 	// Set in the response to a timestamp read once every node knows OPERATION_BULK_WRITE and Expiry.
 	AcceptsBulkWrites bool `protobuf:"varint,151,opt,name=accepts_bulk_writes,json=acceptsBulkWrites,proto3" json:"accepts_bulk_writes,omitempty"`
 	// Set once every node knows OPERATION_FENCE_ROLLBACKS.
@@ -1981,6 +1984,13 @@ func (x *Response) GetSkippedIndexes() []uint32 {
 		return x.SkippedIndexes
 	}
 	return nil
+}
+
+func (x *Response) GetSkippedAt() uint64 {
+	if x != nil {
+		return x.SkippedAt
+	}
+	return 0
 }
 
 func (x *Response) GetAcceptsBulkWrites() bool {
@@ -2502,7 +2512,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x05Route\x128\n" +
 	"\x05shard\x18\x01 \x01(\v2\".driftproof.internal.v1.DescriptorR\x05shard\x12$\n" +
 	"\x0eleader_node_id\x18\x02 \x01(\x04R\fleaderNodeId\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\xd1\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\xf1\n" +
 	"\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x120\n" +
@@ -2535,7 +2545,9 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x04poll\x18\x90\x03 \x01(\v2\".driftproof.internal.v1.PollResultR\x04poll\x12=\n" +
 	"\bevidence\x18\x91\x03 \x01(\v2 .driftproof.internal.v1.EvidenceR\bevidence\x12(\n" +
 	"\x0funmatched_count\x18\x96\x01 \x01(\x04R\x0eunmatchedCount\x12(\n" +
-	"\x0fskipped_indexes\x18\x98\x01 \x03(\rR\x0eskippedIndexes\x12/\n" +
+	"\x0fskipped_indexes\x18\x98\x01 \x03(\rR\x0eskippedIndexes\x12\x1e\n" +
+	"\n" +
+	"skipped_at\x18\x99\x01 \x01(\x06R\tskippedAt\x12/\n" +
 	"\x13accepts_bulk_writes\x18\x97\x01 \x01(\bR\x11acceptsBulkWrites\x127\n" +
 	"\x17accepts_rollback_fences\x18\xcc\x03 \x01(\bR\x15acceptsRollbackFences\x12 \n" +
 	"\vpassed_time\x18\xcd\x03 \x01(\x06R\n" +

@@ -396,6 +396,7 @@ func (m *Response) CloneVT() *Response {
 	r.Poll = m.Poll.CloneVT()
 	r.Evidence = m.Evidence.CloneVT()
 	r.UnmatchedCount = m.UnmatchedCount
+	r.SkippedAt = m.SkippedAt
 	r.AcceptsBulkWrites = m.AcceptsBulkWrites
 	r.AcceptsRollbackFences = m.AcceptsRollbackFences
 	r.PassedTime = m.PassedTime
@@ -1927,6 +1928,14 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x82
 	}
+	if m.SkippedAt != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SkippedAt))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xc9
+	}
 	if len(m.SkippedIndexes) > 0 {
 		var pksize2 int
 		for _, num := range m.SkippedIndexes {
@@ -3007,6 +3016,9 @@ func (m *Response) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.SkippedAt != 0 {
+		n += 10
 	}
 	if m.Poll != nil {
 		l = m.Poll.SizeVT()
@@ -6493,6 +6505,16 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field SkippedIndexes", wireType)
 			}
+		case 153:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkippedAt", wireType)
+			}
+			m.SkippedAt = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SkippedAt = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 400:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Poll", wireType)
@@ -10820,6 +10842,16 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field SkippedIndexes", wireType)
 			}
+		case 153:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkippedAt", wireType)
+			}
+			m.SkippedAt = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SkippedAt = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 400:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Poll", wireType)

@@ -9,6 +9,4 @@ An unconditional repeat would always finish, but could again arrive late.
 
 **Test.** `TestRunningImportReplacesAConcurrentWrite`.
 
-**Cost.** An import fails with `unavailable` at a key that other clients write within every round trip for 5 s.
-That is open, and a regression from `4d6a9338`: an independent model saw 4 of 5 imports fail at 400 to 700 puts a second on one key and round trips of 10 and 30 ms. At up to 2 ms, 1,000 puts a second did not suffice. `TestImportCompletesBesideAKeyThatIsWrittenInEveryRoundTrip` is marked.
-Not tried: the shard applies a repeat unconditionally below a deadline timestamp, and a failing import waits for that deadline before it exits.
+**Cost.** That made imports slower, and fail [beside a busy key](import-fails-beside-a-busy-key.md).

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/driftproof/driftproof/internal/wire"
@@ -12,7 +13,7 @@ func (r *Router) DoBulkWrite(ctx context.Context, request *wire.Request) *wire.R
 	request.ChecksFenceFirst = true
 	delivery := r.startLeaderDelivery(ctx, request, classDeduplicated)
 	defer delivery.close()
-	var itemCount, unmatchedCount uint64
+	var itemCount, unmatchedCount, skippedAt uint64
 	var skippedIndexes []uint32
 	for {
 		response := delivery.run(ctx)
@@ -24,11 +25,12 @@ func (r *Router) DoBulkWrite(ctx context.Context, request *wire.Request) *wire.R
 		for _, index := range response.SkippedIndexes {
 			skippedIndexes = append(skippedIndexes, uint32(itemCount)+index)
 		}
+		skippedAt = cmp.Or(skippedAt, response.SkippedAt)
 		itemCount, unmatchedCount = itemCount+response.ItemCount, unmatchedCount+response.UnmatchedCount
 		// An unresolved attempt may have preceded a split, and so have applied the steps of the next shard too.
 		// safeguard: bulk-write-remainder
 		if len(request.Steps) == 0 || !delivery.isUnresolved {
-			response.ItemCount, response.UnmatchedCount, response.SkippedIndexes = itemCount, unmatchedCount, skippedIndexes
+			response.ItemCount, response.UnmatchedCount, response.SkippedIndexes, response.SkippedAt = itemCount, unmatchedCount, skippedIndexes, skippedAt
 			return response
 		}
 		request.Key, request.After = request.Steps[0].Key, max(request.After, response.Timestamp)

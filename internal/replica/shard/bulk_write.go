@@ -21,7 +21,8 @@ func (r *Replica) evaluateBulkWrite(call *Call, p *proposal, timestamp hlc.Times
 			"a rollback of tenant ID %d that started at timestamp %d has been ended, by its failure or by a later one", tenant, request.FirstAttempt))
 		return nil
 	}
-	response := &wire.Response{Timestamp: uint64(timestamp)}
+	response, since := &wire.Response{Timestamp: uint64(timestamp)}, hlc.Timestamp(cmp.Or(request.Since, request.FirstAttempt))
+	var skippedKeys [][]byte
 	for index, step := range request.Steps[:cmp.Or(call.MaxStepCount, len(request.Steps))] {
 		if !r.view.Span.Contains(tenant, step.Key) {
 			response.Route = r.makeRoute()
@@ -31,9 +32,10 @@ func (r *Replica) evaluateBulkWrite(call *Call, p *proposal, timestamp hlc.Times
 		_, isApplied, err := l.evaluator.findEarlierAttempt(call, step.Key)
 		// safeguard: I1-concurrent-writes
 		if err == nil && !isApplied && (request.SkipsChangedKeys || request.KeepsLaterWrites) {
-			isApplied, err = l.evaluator.hasClientWriteAbove(tenant, step.Key, hlc.Timestamp(request.FirstAttempt))
+			isApplied, err = l.evaluator.hasClientWriteAbove(tenant, step.Key, since)
 			if isApplied && request.KeepsLaterWrites {
-				response.SkippedIndexes = append(response.SkippedIndexes, uint32(index))
+				response.SkippedIndexes, response.SkippedAt = append(response.SkippedIndexes, uint32(index)), uint64(timestamp)
+				skippedKeys = append(skippedKeys, step.Key)
 			}
 		}
 		var refusal *wire.Response
@@ -67,13 +69,17 @@ func (r *Replica) evaluateBulkWrite(call *Call, p *proposal, timestamp hlc.Times
 	if !request.IsFirstAttempt {
 		l.evaluator.retryHighWater = timestamp
 	}
+	r.updateImportHold(call, skippedKeys)
 	p.addResult(call, response)
 	return nil
 }
 
 // hasClientWriteAbove reports whether key has a pending or applied version above since, other than the tombstone of an expiry.
-// The watermark is not above since, so a true result never changes.
+// It assumes one if a sweep may have removed it, so a true result never changes.
 func (e *evaluator) hasClientWriteAbove(tenant keyspace.TenantID, key []byte, since hlc.Timestamp) (bool, error) {
+	if since < hlc.Timestamp(e.state.Watermark) {
+		return true, nil
+	}
 	for write := range e.pending.visitWrites(tenant, key) {
 		mutation := &write.mutation
 		isExpiry := mutation.Kind == wire.MutationKind_MUTATION_KIND_DELETE && mutation.ExpiresAt != 0

@@ -20,9 +20,10 @@ type leadership struct {
 
 	// writes wait to be evaluated and proposed, in arrival order.
 	writes []*Call
-	// heldWrites wait for writeHolds or for disk space.
+	// heldWrites wait for writeHolds, importHolds or disk space.
 	heldWrites []*Call
-	writeHolds writeHolds
+	// The two are separate, so that the long holds of imports extend none of a reader.
+	writeHolds, importHolds writeHolds
 	// polls is nil unless the shard has been polled recently.
 	polls *pollSet
 	// expirer is nil unless the shard has expiries, and before the first tick.
@@ -43,8 +44,8 @@ func newLeadership(data *shardData, member *consensus.Member, leader *consensus.
 func (l *leadership) isServing() bool { return l != nil && l.Phase == consensus.PhaseServing }
 
 func (l *leadership) hasCalls() bool {
-	return len(l.writes)+len(l.heldWrites)+len(l.writeHolds.byID)+len(l.stamper.blocked)+len(l.proposals)+len(l.unconfirmed)+len(l.rounds)+len(l.admissible) > 0 ||
-		l.groups.hasWork() || l.polls != nil || l.hasTransactions() || len(l.rangeChecks) > 0
+	return len(l.writes)+len(l.heldWrites)+len(l.stamper.blocked)+len(l.proposals)+len(l.unconfirmed)+len(l.rounds)+len(l.admissible) > 0 ||
+		len(l.writeHolds.byID)+len(l.importHolds.byID) > 0 || l.groups.hasWork() || l.polls != nil || l.hasTransactions() || len(l.rangeChecks) > 0
 }
 
 // endLeadership answers proposed writes as unknown, since a successor may still commit them, and redirects all other calls.
@@ -93,6 +94,7 @@ func (r *Replica) tickLeader() {
 	r.tickTransactions()
 	r.expireCalls()
 	l.writeHolds.removeExpired(r.now())
+	l.importHolds.removeExpired(r.now())
 	l.unblockHeldWrites()
 	l.unblock()
 	switch {

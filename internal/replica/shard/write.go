@@ -85,7 +85,8 @@ func (r *Replica) evaluate(call *Call, p *proposal, spaceCode wire.Code) error {
 	case dependsOnSplitOffShard(call) && r.awaitsSplitOffShard():
 		l.stamper.blocked = append(l.stamper.blocked, blockedCall{call: call, awaitsSplitOffShard: true})
 		return nil
-	case l.writeHolds.delaysWrite(call, r.now()):
+	// Two imports would otherwise wait for each other.
+	case l.writeHolds.delaysWrite(call, r.now()) || (!request.KeepsLaterWrites && l.importHolds.delaysWrite(call, r.now())):
 		l.heldWrites = append(l.heldWrites, call)
 		return nil
 	case isDescriptorChange(request.Operation):

@@ -8,12 +8,12 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// writeHolds delays the writes to keys that a repeated multi-get is reading (T13). It is only in the leader's memory
-// and may end at any time, because the multi-get checks its keys afterwards: a hold affects progress, and no result.
+// writeHolds delays the writes to keys that a repeated multi-get is reading (T13), or that an import repeats (A4). It is only in
+// the leader's memory and may end at any time, because both check their keys afterwards: a hold affects progress, and no result.
 type writeHolds struct {
 	byID       map[writeHoldID]writeHold
 	holdCounts map[holdTarget]int
-	// latestExpiry is at or above every hold's expiry, and at most wire.MaxWriteHold ahead.
+	// latestExpiry is at or above every hold's expiry, and at most wire.MaxWriteHold or wire.MaxImportHold ahead.
 	latestExpiry time.Duration
 	// flushAt is when all writes that wait now proceed, even if later readers hold their keys. One common
 	// time lets those readers succeed between two flushes, where separate times would interrupt them all.
@@ -49,27 +49,44 @@ type writeHold struct {
 // updateWriteHold ends the previous hold of call's reader, and starts the one that call asks for.
 // call has its timestamp, so the writes that this releases are stamped above it.
 func (r *Replica) updateWriteHold(call *Call) {
-	holds, request := &r.leader.writeHolds, call.Request
-	if len(request.CheckedKeys) == 0 {
+	if len(call.Request.CheckedKeys) == 0 {
 		return
 	}
-	id := writeHoldID{call.tenant(), request.ReaderId}
-	if holds.remove(id) {
+	keys := make([][]byte, len(call.Request.CheckedKeys))
+	for index, checked := range call.Request.CheckedKeys {
+		keys[index] = checked.Key
+	}
+	if r.leader.writeHolds.replace(call, keys, r.now(), wire.MaxWriteHold) {
 		r.leader.unblockHeldWrites()
 	}
-	if request.HoldMs == 0 {
-		return
+}
+
+// updateImportHold is updateWriteHold for a bulk write that has skipped skippedKeys.
+func (r *Replica) updateImportHold(call *Call, skippedKeys [][]byte) {
+	// The released writes go last, because fillProposal is visiting the first ones.
+	if l := r.leader; l.importHolds.replace(call, skippedKeys, r.now(), wire.MaxImportHold) {
+		l.writes, l.heldWrites = append(l.writes, l.heldWrites...), nil
 	}
-	if holds.byID == nil {
-		holds.byID, holds.holdCounts = map[writeHoldID]writeHold{}, map[holdTarget]int{}
+}
+
+// replace holds keys for call's HoldMs, or at most for maxDuration. It reports whether that has ended a hold with call's ReaderId.
+func (h *writeHolds) replace(call *Call, keys [][]byte, now, maxDuration time.Duration) (hasEnded bool) {
+	request := call.Request
+	id := writeHoldID{call.tenant(), request.ReaderId}
+	if hasEnded = h.remove(id); request.HoldMs == 0 || len(keys) == 0 {
+		return hasEnded
 	}
-	hold := writeHold{expiry: r.now() + min(time.Duration(request.HoldMs)*time.Millisecond, wire.MaxWriteHold)}
-	for _, checked := range request.CheckedKeys {
-		key := holdTarget{makeHeldKey(call, checked.Key), request.DrainsLocks}
-		hold.keys = append(hold.keys, key)
-		holds.holdCounts[key]++
+	if h.byID == nil {
+		h.byID, h.holdCounts = map[writeHoldID]writeHold{}, map[holdTarget]int{}
 	}
-	holds.byID[id], holds.latestExpiry = hold, max(holds.latestExpiry, hold.expiry)
+	hold := writeHold{expiry: now + min(time.Duration(request.HoldMs)*time.Millisecond, maxDuration)}
+	for _, key := range keys {
+		target := holdTarget{makeHeldKey(call, key), request.DrainsLocks}
+		hold.keys = append(hold.keys, target)
+		h.holdCounts[target]++
+	}
+	h.byID[id], h.latestExpiry = hold, max(h.latestExpiry, hold.expiry)
+	return hasEnded
 }
 
 // remove reports whether the hold existed.

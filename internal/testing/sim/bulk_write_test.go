@@ -9,10 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/internal/base/hlc"
+	"github.com/driftproof/driftproof/internal/base/task"
 	"github.com/driftproof/driftproof/internal/kvclient"
 	"github.com/driftproof/driftproof/internal/kvclient/router"
 	"github.com/driftproof/driftproof/internal/testing/history"
-	"github.com/driftproof/driftproof/internal/testing/knownissue"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -187,9 +187,10 @@ func TestRunningImportReplacesAConcurrentWrite(t *testing.T) {
 			expected = append(expected, history.Item{Key: key, Digest: history.ComputeDigest([]byte("imported"))})
 		}
 		require.Zero(c, client.session.PinTenant(tenant).WriteBulk(ctx, writes))
-		remainingCount := 2
-		client.InterceptResponse = func(request *wire.Request, _ *wire.Response) bool {
-			if request.DescribesLeader && string(request.Key) < "m" && remainingCount > 0 {
+		c.Sleep(2 * time.Second) // The import then reads the shards again.
+		remainingCount := 3
+		client.InterceptResponse = func(request *wire.Request, response *wire.Response) bool {
+			if (request.DescribesLeader || len(response.SkippedIndexes) > 0) && string(request.Key) < "m" && remainingCount > 0 {
 				remainingCount--
 				c.Sleep(5 * time.Millisecond)
 				other.session.Observe(c.Now().Add(100 * time.Millisecond).Timestamp())
@@ -200,6 +201,7 @@ func TestRunningImportReplacesAConcurrentWrite(t *testing.T) {
 		}
 		require.Zero(c, client.session.PinTenant(tenant).WriteBulk(ctx, writes))
 		require.Equal(c, expected, other.listContent(tenant), "an import reported a write that it had skipped")
+		require.Zero(c, remainingCount)
 		client.deleteUnrecordedTenant(tenant)
 	})
 }
@@ -218,8 +220,78 @@ func TestImportCompletesBesideAKeyThatIsWrittenInEveryRoundTrip(t *testing.T) {
 			return true
 		}
 		failures := client.session.PinTenant(tenant).WriteBulk(ctx, []kvclient.Write{{Key: key, IsImported: true}})
-		require.Zero(knownissue.ExpectFailure(t), failures)
+		require.Zero(c, failures)
 		client.InterceptResponse = nil
+		client.deleteUnrecordedTenant(tenant)
+	})
+}
+
+// Each attempt of the two imports meets several writes. Those wait for about one round trip for each import and key, and none fails.
+func TestDistantImportsAndTheWritersOfTheirKeysProgress(t *testing.T) {
+	for _, roundTrip := range []time.Duration{30 * time.Millisecond, 400 * time.Millisecond} {
+		for _, writtenKeys := range [][]string{{"z"}, {"y", "z"}, {"a", "z"}} {
+			t.Run(fmt.Sprint(roundTrip, writtenKeys), func(t *testing.T) {
+				runScenario(t, slowMaintenanceConfig, func(c *Cluster) { checkImportsBesideWriters(c, roundTrip, writtenKeys) })
+			})
+		}
+	}
+}
+
+func checkImportsBesideWriters(c *Cluster, roundTrip time.Duration, writtenKeys []string) {
+	const importCount, writerCount = 2, 4
+	first, tenant := createSkewedShards(c)
+	var transaction kvclient.Transaction
+	for _, key := range writtenKeys {
+		transaction.Items = append(transaction.Items, kvclient.TransactionItem{AtomicItem: kvclient.AtomicItem{Write: kvclient.Write{Key: []byte(key)}}})
+	}
+	runningCount := importCount
+	task.RunParallel(&c.driver, importCount+writerCount, importCount+writerCount, func(index int) {
+		client, ctx := first.clone(), context.Background()
+		handle := client.session.PinTenant(tenant)
+		if index < importCount {
+			client.InterceptResponse = func(request *wire.Request, _ *wire.Response) bool {
+				if request.DescribesLeader || request.IsWrite() {
+					c.Sleep(roundTrip)
+				}
+				return true
+			}
+			result := handle.WriteBulk(ctx, []kvclient.Write{{Key: []byte("a"), IsImported: true}, {Key: []byte("z"), IsImported: true}})
+			runningCount--
+			require.Zero(c, result, "writers have starved an import")
+		}
+		for index >= importCount && runningCount > 0 {
+			startedAt := c.Now()
+			_, err := handle.Transact(ctx, &transaction)
+			require.NoError(c, err)
+			require.Less(c, time.Duration(c.Now()-startedAt), time.Duration(importCount*len(writtenKeys)+1)*roundTrip+wire.MaxWriteHold)
+			c.Sleep(roundTrip / 10)
+		}
+	})
+	first.deleteUnrecordedTenant(tenant)
+}
+
+// The importer's session is ahead of the shard, and the later write is a delete whose tombstone cleanup then removes.
+func TestLateImportUndoesNoWriteBelowItsSession(t *testing.T) {
+	runScenario(t, Config{Retention: time.Second}, func(c *Cluster) {
+		client, other := c.NewClient(), c.NewClient()
+		tenant, ctx := client.MustCreateTenant("a"), context.Background()
+		var sent *wire.Request
+		client.InterceptResponse = func(request *wire.Request, _ *wire.Response) bool {
+			if request.Operation == wire.Operation_OPERATION_BULK_WRITE {
+				sent = request.CloneVT()
+			}
+			return true
+		}
+		require.Zero(c, client.session.PinTenant(tenant).WriteBulk(ctx, []kvclient.Write{{Key: []byte("key"), IsImported: true}}))
+		_, err := other.session.PinTenant(tenant).Write(ctx, kvclient.Write{Key: []byte("key"), IsDelete: true})
+		require.NoError(c, err)
+		for _, delay := range []time.Duration{0, 30 * time.Second} {
+			c.Sleep(delay)
+			late := sent.CloneVT()
+			late.RequestId, late.After = client.router.NewRequestID(), uint64(c.Now().Add(100*time.Millisecond).Timestamp())
+			require.NoError(c, client.router.DoBulkWrite(ctx, late).Err())
+			require.Empty(c, other.listContent(tenant), "a late import has undone a delete")
+		}
 		client.deleteUnrecordedTenant(tenant)
 	})
 }
