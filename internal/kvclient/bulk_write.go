@@ -111,7 +111,7 @@ func (w *bulkWrite) sendWrites(ctx context.Context, indexes []int, attempt impor
 			Operation: wire.Operation_OPERATION_BULK_WRITE, TenantId: uint64(t.pinnedID), Key: first.Key, Steps: steps,
 			After: uint64(max(t.session.Timestamp(), t.findKnown().CreatedAt)), RequestId: first.deriveRequestID(), IgnoresGroupLimit: first.IgnoresGroupLimit,
 			SkipsChangedKeys: first.SkipsChangedKey, KeepsLaterWrites: first.KeepsLaterWrite || first.IsImported,
-			Since: uint64(attempt.since), ReaderId: attempt.holdID, HoldMs: uint32(attempt.hold.Milliseconds()),
+			Since: uint64(attempt.since), ReaderId: attempt.holdID, HoldMs: uint32(attempt.hold.Milliseconds()), ImportId: first.ImportID,
 		})
 		if _, err := t.finishWrite(response); err != nil {
 			w.recordFailure(indexes, err)

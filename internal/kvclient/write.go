@@ -31,7 +31,9 @@ type Write struct {
 	KeepsLaterWrite bool
 	// IsImported is KeepsLaterWrite for a write that must replace every acknowledged one. A put whose expiry is due becomes a delete.
 	IsImported bool
-	Expiry     Expiry
+	// ImportID is wire.Request.ImportId. Only WriteBulk takes it.
+	ImportID uint64
+	Expiry   Expiry
 }
 
 func (w *Write) validate() error {

@@ -483,6 +483,8 @@ type Request struct {
 	// As skips_changed_keys, without its exemptions and its fence, so that a delayed bulk write undoes nothing (A4). An earlier build ignores it.
 	// An import compares with since instead of first_attempt. It ends the hold of reader_id, and holds other writes to the skipped keys for up to hold_ms.
 	KeepsLaterWrites bool `protobuf:"varint,462,opt,name=keeps_later_writes,json=keepsLaterWrites,proto3" json:"keeps_later_writes,omitempty"`
+	// If not 0, the same in all bulk writes of one import. None of them has the key of an unresolved one, so the shard need not keep them from each other.
+	ImportId uint64 `protobuf:"fixed64,464,opt,name=import_id,json=importId,proto3" json:"import_id,omitempty"`
 	// A timestamp read also returns passed_time and accepts_rollback_fences.
 	DescribesLeader bool `protobuf:"varint,461,opt,name=describes_leader,json=describesLeader,proto3" json:"describes_leader,omitempty"`
 	// The rollback that sets a fence.
@@ -809,6 +811,13 @@ func (x *Request) GetKeepsLaterWrites() bool {
 		return x.KeepsLaterWrites
 	}
 	return false
+}
+
+func (x *Request) GetImportId() uint64 {
+	if x != nil {
+		return x.ImportId
+	}
+	return 0
 }
 
 func (x *Request) GetDescribesLeader() bool {
@@ -2380,7 +2389,7 @@ var File_internal_wire_request_proto protoreflect.FileDescriptor
 
 const file_internal_wire_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/request.proto\x12\x16driftproof.internal.v1\x1a\x1dinternal/wire/diagnosis.proto\x1a\x19internal/wire/shard.proto\x1a\x1binternal/wire/version.proto\"\xe8\x12\n" +
+	"\x1binternal/wire/request.proto\x12\x16driftproof.internal.v1\x1a\x1dinternal/wire/diagnosis.proto\x1a\x19internal/wire/shard.proto\x1a\x1binternal/wire/version.proto\"\x86\x13\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12?\n" +
 	"\toperation\x18\x02 \x01(\x0e2!.driftproof.internal.v1.OperationR\toperation\x12\x19\n" +
@@ -2424,7 +2433,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\areverse\x183 \x01(\bR\areverse\x12.\n" +
 	"\x13ignores_group_limit\x18F \x01(\bR\x11ignoresGroupLimit\x12-\n" +
 	"\x12skips_changed_keys\x18\xcc\x03 \x01(\bR\x10skipsChangedKeys\x12-\n" +
-	"\x12keeps_later_writes\x18\xce\x03 \x01(\bR\x10keepsLaterWrites\x12*\n" +
+	"\x12keeps_later_writes\x18\xce\x03 \x01(\bR\x10keepsLaterWrites\x12\x1c\n" +
+	"\timport_id\x18\xd0\x03 \x01(\x06R\bimportId\x12*\n" +
 	"\x10describes_leader\x18\xcd\x03 \x01(\bR\x0fdescribesLeader\x12 \n" +
 	"\vrollback_id\x18\xcf\x03 \x01(\x06R\n" +
 	"rollbackId\x12.\n" +

@@ -56,6 +56,7 @@ func (m *Request) CloneVT() *Request {
 	r.IgnoresGroupLimit = m.IgnoresGroupLimit
 	r.SkipsChangedKeys = m.SkipsChangedKeys
 	r.KeepsLaterWrites = m.KeepsLaterWrites
+	r.ImportId = m.ImportId
 	r.DescribesLeader = m.DescribesLeader
 	r.RollbackId = m.RollbackId
 	r.RequiresVersionAt = m.RequiresVersionAt
@@ -659,6 +660,14 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1f
 		i--
 		dAtA[i] = 0xa1
+	}
+	if m.ImportId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ImportId))
+		i--
+		dAtA[i] = 0x1d
+		i--
+		dAtA[i] = 0x81
 	}
 	if m.RollbackId != 0 {
 		i -= 8
@@ -2664,6 +2673,9 @@ func (m *Request) SizeVT() (n int) {
 	if m.RollbackId != 0 {
 		n += 10
 	}
+	if m.ImportId != 0 {
+		n += 10
+	}
 	if m.ReadTimestamp != 0 {
 		n += 10
 	}
@@ -4353,6 +4365,16 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.RollbackId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 464:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ImportId", wireType)
+			}
+			m.ImportId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ImportId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 500:
 			if wireType != 1 {
@@ -8716,6 +8738,16 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.RollbackId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 464:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ImportId", wireType)
+			}
+			m.ImportId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ImportId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 500:
 			if wireType != 1 {

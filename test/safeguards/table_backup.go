@@ -45,6 +45,14 @@ var backupSafeguards = []safeguard{
 		edits: []edit{replace("request.SkipsChangedKeys || request.KeepsLaterWrites", "false")},
 	},
 	{
+		name: "A4-floor-ends-import", guard: inSimulation("TestLateImportMeetsEveryOtherWriter"), expected: `a late import has undone a later one`,
+		edits: []edit{replace("l.evaluator.lastWriter.recordWrite(0, l.HighWater)", "")},
+	},
+	{
+		name: "A4-merge-ends-import", guard: inSimulation("TestLateImportMeetsEveryOtherWriter"), expected: `a late import has undone a later one`,
+		edits: []edit{replace("l.evaluator.lastWriter.recordWrite(0, l.HighWater)", "")},
+	},
+	{
 		name: "I1-fence", guard: inSimulation("TestRollbackFenceOutlastsSplitsMergesAndRestarts"), expected: `the write of an ended rollback is accepted`,
 		edits: []edit{replace("request.SkipsChangedKeys", "false")},
 	},

@@ -52,6 +52,8 @@ func (r *Replica) applySplitMerge(step *wire.SplitMerge) {
 		l.closeExpirer()
 		// safeguard: S2-merge-carries-retries
 		l.evaluator.retryHighWater = l.HighWater // The absorbed shard may have taken retries.
+		// safeguard: A4-merge-ends-import
+		l.evaluator.lastWriter.recordWrite(0, l.HighWater)
 	}
 }
 

@@ -12,6 +12,25 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
+// lastWriter spares an import the search for other writes of each key, while the shard has had none at all.
+type lastWriter struct {
+	// importID is that of the last stamped write, or 0. Only that import has versions in (othersHighWater, highWater], and none is above highWater.
+	importID                   uint64
+	othersHighWater, highWater hlc.Timestamp
+}
+
+func (w *lastWriter) recordWrite(importID uint64, timestamp hlc.Timestamp) {
+	if importID != w.importID {
+		w.importID, w.othersHighWater = importID, w.highWater
+	}
+	w.highWater = timestamp
+}
+
+// isOnlyImportAbove reports whether the last write belongs to an import, and every version above since to the same one.
+func (w *lastWriter) isOnlyImportAbove(since hlc.Timestamp) bool {
+	return w.importID != 0 && w.othersHighWater <= since
+}
+
 // evaluateBulkWrite takes the steps up to the first that lies in another shard or in a full key group.
 func (r *Replica) evaluateBulkWrite(call *Call, p *proposal, timestamp hlc.Timestamp) error {
 	l, request, tenant := r.leader, call.Request, call.tenant()
@@ -23,6 +42,7 @@ func (r *Replica) evaluateBulkWrite(call *Call, p *proposal, timestamp hlc.Times
 	}
 	response, since := &wire.Response{Timestamp: uint64(timestamp)}, hlc.Timestamp(cmp.Or(request.Since, request.FirstAttempt))
 	var skippedKeys [][]byte
+	mayBeWritten := !l.evaluator.lastWriter.isOnlyImportAbove(since)
 	for index, step := range request.Steps[:cmp.Or(call.MaxStepCount, len(request.Steps))] {
 		if !r.view.Span.Contains(tenant, step.Key) {
 			response.Route = r.makeRoute()
@@ -31,7 +51,7 @@ func (r *Replica) evaluateBulkWrite(call *Call, p *proposal, timestamp hlc.Times
 		// safeguard: bulk-write-duplicates
 		_, isApplied, err := l.evaluator.findEarlierAttempt(call, step.Key)
 		// safeguard: I1-concurrent-writes
-		if err == nil && !isApplied && (request.SkipsChangedKeys || request.KeepsLaterWrites) {
+		if err == nil && !isApplied && mayBeWritten && (request.SkipsChangedKeys || request.KeepsLaterWrites) {
 			isApplied, err = l.evaluator.hasClientWriteAbove(tenant, step.Key, since)
 			if isApplied && request.KeepsLaterWrites {
 				response.SkippedIndexes, response.SkippedAt = append(response.SkippedIndexes, uint32(index)), uint64(timestamp)

@@ -13,6 +13,7 @@ type evaluator struct {
 	pending *pipeline
 	// retryHighWater is at or above the timestamp of every write that was not a first attempt.
 	retryHighWater hlc.Timestamp
+	lastWriter     lastWriter
 	cacheOwner     cacheOwner
 }
 

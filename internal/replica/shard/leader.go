@@ -156,6 +156,8 @@ func (r *Replica) proposeFloor() {
 		return
 	}
 	l.evaluator.retryHighWater = l.HighWater
+	// safeguard: A4-floor-ends-import
+	l.evaluator.lastWriter.recordWrite(0, l.HighWater)
 	r.host.DemandCeiling(l.HighWater+1, true)
 	l.propose(&proposal{})
 }

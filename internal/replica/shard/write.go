@@ -118,6 +118,7 @@ func (r *Replica) evaluate(call *Call, p *proposal, spaceCode wire.Code) error {
 		return nil
 	}
 	l.recordTimestamp(timestamp)
+	l.evaluator.lastWriter.recordWrite(request.ImportId, timestamp)
 	if call.expiries != nil {
 		return r.evaluateExpiries(call, p, timestamp, spaceCode)
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/internal/base/hlc"
+	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/base/task"
 	"github.com/driftproof/driftproof/internal/kvclient"
 	"github.com/driftproof/driftproof/internal/kvclient/router"
@@ -294,4 +295,34 @@ func TestLateImportUndoesNoWriteBelowItsSession(t *testing.T) {
 		}
 		client.deleteUnrecordedTenant(tenant)
 	})
+}
+
+// The leader that gets the late request has not itself stamped the later write, or has had another write of the import since.
+func TestLateImportMeetsEveryOtherWriter(t *testing.T) {
+	for name, interpose := range map[string]func(*Client, keyspace.TenantID){
+		"SameLeader": func(*Client, keyspace.TenantID) {},
+		"Transfer":   func(client *Client, tenant keyspace.TenantID) { client.MustLead(tenant, "z", client.cluster.Nodes[2]) },
+		"Merge":      func(client *Client, tenant keyspace.TenantID) { client.MustMerge(tenant, "a", "z") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, slowMaintenanceConfig, func(c *Cluster) {
+				client, tenant := createSkewedShards(c)
+				importKey := func(key string, importID uint64, since hlc.Timestamp) *wire.Response {
+					response := client.router.DoBulkWrite(context.Background(), &wire.Request{
+						Operation: wire.Operation_OPERATION_BULK_WRITE, TenantId: uint64(tenant.ID), Key: []byte(key), KeepsLaterWrites: true, ImportId: importID,
+						Since: uint64(since), After: uint64(since), Steps: []*wire.TransactionStep{{Operation: wire.Operation_OPERATION_PUT, Key: []byte(key)}},
+					})
+					require.NoError(c, response.Err())
+					return response
+				}
+				since := client.MustPut(tenant, "a").Timestamp
+				importKey("b", 1, since)
+				require.Empty(c, importKey("z", 2, since).SkippedIndexes)
+				interpose(client, tenant.ID)
+				importKey("y", 1, since)
+				require.NotEmpty(c, importKey("z", 1, since).SkippedIndexes, "a late import has undone a later one")
+				client.deleteUnrecordedTenant(tenant)
+			})
+		})
+	}
 }

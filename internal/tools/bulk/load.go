@@ -3,6 +3,7 @@ package bulk
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -43,7 +44,7 @@ type loader struct {
 // Load writes the parts that loading.Spread has returned, all at the same time. No key may occur twice in them. Its error is a *WriteError.
 func (j Job) Load(ctx context.Context, parts [][]Section, options WriteOptions) error {
 	l := &loader{
-		sender:      sender{job: j, options: options},
+		sender:      sender{job: j, options: options, importID: rand.Uint64()},
 		pendingCost: semaphore.NewWeighted(min(int64(len(parts)+1)*partPendingCost, maxLoadPendingCost)),
 	}
 	ctx = j.withIdleTimeout(ctx)

@@ -58,8 +58,9 @@ var ErrWriterStopped = errors.New("the writer has stopped")
 
 // sender sends the batches of one load. After the first failure it sends nothing more, so a later write never overtakes an unresolved one.
 type sender struct {
-	job     Job
-	options WriteOptions
+	job      Job
+	options  WriteOptions
+	importID uint64
 	// admittedCount counts the writes since the last overloaded response. A batch is at most that long, so it takes
 	// a tenant's rate limit into a deficit only by what that limit has just admitted.
 	admittedCount atomic.Int64
@@ -122,7 +123,7 @@ func (s *sender) attemptBatch(ctx context.Context, tenant *client.Tenant, writes
 	requests := make([]client.BulkWrite, s.countBatch(writes))
 	for index, write := range writes[:len(requests)] {
 		requests[index] = client.BulkWrite{
-			Key: write.Key, Value: write.Value, IsDelete: write.IsDelete, IgnoresGroupLimit: s.options.IgnoresGroupLimit, IsImported: true,
+			Key: write.Key, Value: write.Value, IsDelete: write.IsDelete, IgnoresGroupLimit: s.options.IgnoresGroupLimit, IsImported: true, ImportID: s.importID,
 		}
 		if write.ExpiresAt != 0 && !s.options.ClearsExpiry {
 			requests[index].Expiry.At.Value, requests[index].Expiry.At.IsSet = write.ExpiresAt, true

@@ -3,6 +3,7 @@ package bulk
 import (
 	"context"
 	"hash/maphash"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 
@@ -34,7 +35,7 @@ type Writer struct {
 
 // StartWriter returns a writer whose requests end with ctx, which has no deadline. The caller must close it.
 func (j Job) StartWriter(ctx context.Context, tenant *client.Tenant, options WriteOptions) *Writer {
-	w := &Writer{sender: sender{job: j, options: options}, tenant: tenant, seed: maphash.MakeSeed(), pendingCost: semaphore.NewWeighted(maxPendingCost)}
+	w := &Writer{sender: sender{job: j, options: options, importID: rand.Uint64()}, tenant: tenant, seed: maphash.MakeSeed(), pendingCost: semaphore.NewWeighted(maxPendingCost)}
 	ctx = j.withIdleTimeout(ctx)
 	for index := range w.queues {
 		w.queues[index] = make(chan Write, wire.MaxBulkWriteLength)
