@@ -16,6 +16,8 @@ const (
 	// margin is about what a leadership transfer costs the requests that meet it, so a smaller gain is not worth one.
 	delayFactor = 2
 	delayMargin = 5 * time.Millisecond
+	// Stalls degrade a node only if they take jitterFactor times as long as its peers' do. Chance rarely gives equal nodes such a ratio.
+	jitterFactor = 3
 	// wakeupsPerExchange is about how often a sync or a round trip needs a thread to be scheduled.
 	wakeupsPerExchange = 4
 	// controllerDelay is what the controller of a large cluster can add to its node's delay. Its successor would have that too.
@@ -51,6 +53,8 @@ const (
 type Sample struct {
 	// Sync is the duration of the log's syncs, and Scheduling the lateness of a timer.
 	Sync, Scheduling time.Duration
+	// SyncVariation and SchedulingVariation are from the same meters.
+	SyncVariation, SchedulingVariation Variation
 	// OwnWork is the part of Scheduling for which the process itself used the cores. Its successor would have that too.
 	OwnWork time.Duration
 	// Queue is the wait of requests on a node that refuses some. It keeps the peers' leaderships away, and is no fault of the node.
@@ -69,14 +73,16 @@ type Sample struct {
 type PeerSample struct {
 	// Link is the round trip, and Call how long the peer's calls on behalf of clients wait for this node before they fail.
 	Link, Call time.Duration
-	// Delay is the peer's own Status.Delay.
-	Delay time.Duration
+	// Delay and Jitter are from the peer's own Status.
+	Delay, Jitter time.Duration
 }
 
 // Status is the health of a node.
 type Status struct {
 	// Delay does not fall while the node is degraded. PeerDelay is what it is compared with.
 	Delay, PeerDelay time.Duration
+	// Jitter is the Variation.UsualJitter of the node's syncs and timers.
+	Jitter time.Duration
 	// Cause is empty unless the node is degraded.
 	Cause Cause
 	// LeaderTransferShare is the part of its shards, from 0 to 1, that the node should not lead.
@@ -107,7 +113,7 @@ func (m *Monitor) Update(sample Sample, now time.Duration) Status {
 	isSlower := func(delay time.Duration) bool {
 		return len(sample.Peers) > 0 && sample.exceedsPeerDelay(delay, current.PeerDelay)
 	}
-	if !isSlower(current.Delay) {
+	if !isSlower(current.Delay) || (!m.status.IsDegraded() && sample.isExplainedByJitter(current)) {
 		m.normalAt = now
 	}
 	switch {
@@ -127,6 +133,7 @@ func (m *Monitor) Update(sample Sample, now time.Duration) Status {
 		m.status = Status{Delay: current.Delay + sample.Queue}
 	}
 	m.status.PeerDelay, m.status.DegradationCount = current.PeerDelay, m.degradationCount
+	m.status.Jitter = sample.SyncVariation.UsualJitter + sample.SchedulingVariation.UsualJitter
 	if !m.status.IsDegraded() {
 		m.transferShare, m.nextTransferAt = 0, now
 	} else if now >= m.nextTransferAt {
@@ -150,6 +157,29 @@ func (s Sample) exceedsPeerDelay(delay, peerDelay time.Duration) bool {
 	return IsMuchSlower(delay, peerDelay+wakeupsPerExchange*s.OwnWork)
 }
 
+// isExplainedByJitter reports whether the delay of current is from stalls of the disk or the process, of which the peers have about as many.
+// Three stalls within a meter's period set its delay, so a comparison of delays alone would let chance select a node.
+func (s Sample) isExplainedByJitter(current Status) bool {
+	peerJitter := s.getRankedValue(len(s.Peers)/2, func(peer PeerSample) time.Duration { return peer.Jitter })
+	// The stalls that do not yet set a delay are left out, because a ratio of small counts says little.
+	jitter := max(s.SyncVariation.Jitter+s.SchedulingVariation.Jitter-(s.Sync+s.Scheduling)*(recurrenceCount-1)/windowCount, 0)
+	return (current.Cause == CauseDisk || current.Cause == CauseProcess) && jitter < jitterFactor*peerJitter &&
+		!s.exceedsPeerDelay(s.SyncVariation.Sustained+wakeupsPerExchange*s.SchedulingVariation.Sustained, current.PeerDelay)
+}
+
+// getRankedValue returns the value with index rank in the ascending order of the peers' values, or 0 if there is none.
+func (s Sample) getRankedValue(rank int, getValue func(PeerSample) time.Duration) time.Duration {
+	values := make([]time.Duration, len(s.Peers))
+	for index, peer := range s.Peers {
+		values[index] = getValue(peer)
+	}
+	slices.Sort(values)
+	if rank < 0 || rank >= len(values) {
+		return 0
+	}
+	return values[rank]
+}
+
 // countSlowPeers returns the number of peers that are not much faster than delay.
 func (s Sample) countSlowPeers(delay time.Duration) (count int) {
 	for _, peer := range s.Peers {
@@ -163,23 +193,12 @@ func (s Sample) countSlowPeers(delay time.Duration) (count int) {
 // computeStatus returns the node's delay with its largest part. One slow link, or one peer whose calls fail, may be
 // that peer's fault, so most links or two peers must agree. The slower half of the peers is the reference.
 func (s Sample) computeStatus() Status {
-	getRanked := func(rank int, getValue func(PeerSample) time.Duration) time.Duration {
-		values := make([]time.Duration, len(s.Peers))
-		for index, peer := range s.Peers {
-			values[index] = getValue(peer)
-		}
-		slices.Sort(values)
-		if rank < 0 || rank >= len(values) {
-			return 0
-		}
-		return values[rank]
-	}
-	link := getRanked((len(s.Peers)-1)/2, func(peer PeerSample) time.Duration { return peer.Link })
-	call := getRanked(len(s.Peers)-2, func(peer PeerSample) time.Duration { return peer.Call })
+	link := s.getRankedValue((len(s.Peers)-1)/2, func(peer PeerSample) time.Duration { return peer.Link })
+	call := s.getRankedValue(len(s.Peers)-2, func(peer PeerSample) time.Duration { return peer.Call })
 	// A round trip includes the scheduling of both ends.
 	status := Status{
 		Delay:     s.Sync + s.Loss + max(link, s.Scheduling, call),
-		PeerDelay: getRanked(len(s.Peers)/2, func(peer PeerSample) time.Duration { return peer.Delay }),
+		PeerDelay: s.getRankedValue(len(s.Peers)/2, func(peer PeerSample) time.Duration { return peer.Delay }),
 	}
 	switch {
 	// A process that is late for one timer is late several times in a sync or a round trip.

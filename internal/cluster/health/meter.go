@@ -1,6 +1,7 @@
 package health
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -10,7 +11,17 @@ const (
 	windowCount    = 27
 	// recurrenceCount windows must show a delay before it counts. One stall can touch two.
 	recurrenceCount = 3
+	// jitterPeriod is the memory of Variation.UsualJitter.
+	jitterPeriod = 30 * time.Second
 )
+
+// Variation tells a continuous delay from stalls, and says how much time those take.
+type Variation struct {
+	// Sustained is the delay that each of the last recurrenceCount windows has shown.
+	Sustained time.Duration
+	// Jitter is the mean of the windows above their lower quartile. UsualJitter is that, or its average over jitterPeriod if that is more.
+	Jitter, UsualJitter time.Duration
+}
 
 // Meter measures the mean delay that a request meets at a random moment, in the worst windows of the last 8 s.
 // A continuous fault shows after about a second, and so do stalls that recur. The zero value is ready for use.
@@ -18,6 +29,9 @@ type Meter struct {
 	// means holds the completed windows, at their number modulo windowCount. delay is their recurrenceCount-th highest.
 	means [windowCount]time.Duration
 	delay time.Duration
+	// averageJitter is the average of variation.Jitter over jitterPeriod.
+	variation     Variation
+	averageJitter time.Duration
 	// These describe the window in progress.
 	windowNumber        int64
 	weightedSum, weight float64
@@ -37,6 +51,12 @@ func (m *Meter) GetDelay(now time.Duration) time.Duration {
 	return m.delay
 }
 
+// GetVariation returns the variation of the windows at now.
+func (m *Meter) GetVariation(now time.Duration) Variation {
+	m.advance(now)
+	return m.variation
+}
+
 func (m *Meter) advance(now time.Duration) {
 	number := int64(now / windowDuration)
 	if number <= m.windowNumber {
@@ -48,5 +68,21 @@ func (m *Meter) advance(now time.Duration) {
 	}
 	sorted := m.means
 	slices.Sort(sorted[:])
+	m.updateVariation(number, sorted[windowCount/4])
 	m.delay, m.windowNumber, m.weightedSum, m.weight = sorted[windowCount-recurrenceCount], number, 0, 0
+}
+
+// updateVariation runs at the start of the window with number. baseDelay is the lower quartile of the windows.
+func (m *Meter) updateVariation(number int64, baseDelay time.Duration) {
+	var jitter time.Duration
+	for _, mean := range m.means {
+		jitter += max(mean-baseDelay, 0) / windowCount
+	}
+	sustained := time.Duration(math.MaxInt64)
+	for age := range int64(recurrenceCount) {
+		sustained = min(sustained, m.means[(number-1-age+windowCount)%windowCount])
+	}
+	weight := min(1, float64(number-m.windowNumber)*float64(windowDuration)/float64(jitterPeriod))
+	m.averageJitter += time.Duration(weight * float64(jitter-m.averageJitter))
+	m.variation = Variation{Sustained: sustained, Jitter: jitter, UsualJitter: max(jitter, m.averageJitter)}
 }

@@ -28,3 +28,6 @@ func (m *SchedulingMeter) ObserveTick(interval, processTime, now time.Duration) 
 func (m *SchedulingMeter) GetDelays(now time.Duration) (total, ownWork time.Duration) {
 	return m.total.GetDelay(now), m.ownWork.GetDelay(now)
 }
+
+// GetVariation returns Sample.SchedulingVariation.
+func (m *SchedulingMeter) GetVariation(now time.Duration) Variation { return m.total.GetVariation(now) }

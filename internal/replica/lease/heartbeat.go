@@ -170,6 +170,7 @@ func (t *Table) ReceiveHeartbeat(node keyspace.NodeID, boot BootID, heartbeat *w
 	peer.IsDegraded, peer.receiveGaps.isBusy = heartbeat.IsDegraded, heartbeat.IsBusy
 	peer.delays.reported = health.PeerSample{
 		Link: time.Duration(heartbeat.LinkDelay), Call: time.Duration(heartbeat.CallDelay), Delay: time.Duration(heartbeat.Delay),
+		Jitter: time.Duration(heartbeat.Jitter),
 	}
 	if len(heartbeat.ExitTokenHash) > 0 {
 		peer.exitTokenHash = heartbeat.ExitTokenHash

@@ -53,6 +53,12 @@ func (h *nodeHealth) getSyncDelay(now hlc.Reading) time.Duration {
 	return h.syncs.GetDelay(now.Monotonic)
 }
 
+func (h *nodeHealth) getSyncVariation(now hlc.Reading) health.Variation {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.syncs.GetVariation(now.Monotonic)
+}
+
 func (s *Store) tickHealth(now hlc.Reading, interval time.Duration) {
 	h := &s.health
 	var processTime time.Duration
@@ -67,6 +73,7 @@ func (s *Store) tickHealth(now hlc.Reading, interval time.Duration) {
 	sample.Utilization = float64(processTime-h.processTime) / float64(now.Monotonic-h.updatedAt)
 	h.updatedAt, h.processTime = now.Monotonic, processTime
 	sample.Scheduling, sample.OwnWork = h.scheduling.GetDelays(now.Monotonic)
+	sample.SyncVariation, sample.SchedulingVariation = h.getSyncVariation(now), h.scheduling.GetVariation(now.Monotonic)
 	if s.wasOverloaded(now.Monotonic) {
 		sample.Queue = admission.BurstTimeout
 	}

@@ -122,7 +122,7 @@ func (h *heartbeats) makeHeartbeat(to keyspace.NodeID, kind heartbeatKind) *wire
 	heartbeat.SyncLatency, heartbeat.DiskSlow, heartbeat.DiskFull = int64(syncLatency), syncLatency > lease.MaxFastSyncLatency, s.config.Space.IsFull()
 	heartbeat.DiskExhausted = s.config.Space.IsExhausted()
 	status := s.health.getStatus()
-	heartbeat.Delay, heartbeat.IsDegraded = int64(status.Delay), status.IsDegraded()
+	heartbeat.Delay, heartbeat.Jitter, heartbeat.IsDegraded = int64(status.Delay), int64(status.Jitter), status.IsDegraded()
 	if len(heartbeat.Runs) > 0 && s.config.ExitToken != nil {
 		heartbeat.ExitTokenHash = lease.HashExitToken(s.config.ExitToken)
 	}

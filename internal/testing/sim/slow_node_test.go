@@ -12,7 +12,6 @@ import (
 	"github.com/driftproof/driftproof/internal/cluster/health"
 	"github.com/driftproof/driftproof/internal/kvclient"
 	"github.com/driftproof/driftproof/internal/replica/lease"
-	"github.com/driftproof/driftproof/internal/testing/knownissue"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -238,6 +237,6 @@ func TestEqualJitterOnAllNodesMovesFewLeaderships(t *testing.T) {
 			})
 		}
 		c.Sleep(duration)
-		require.Less(knownissue.ExpectFailure(t), countLeaderTransfers(c)-initialCount, uint64(shardCount), "no node is slower than another")
+		require.Less(c, countLeaderTransfers(c)-initialCount, uint64(shardCount), "no node is slower than another")
 	})
 }
