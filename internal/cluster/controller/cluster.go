@@ -81,6 +81,7 @@ type nodeEntry struct {
 	// utilization is the average of placement.EstimateUtilization over utilizationPeriod, or 0 for a node that is not live.
 	utilization placement.Utilization
 	capacity    placement.CapacityMeter
+	slowness    placement.SlownessMeter
 	// isFilling is set from the time that the node is empty, dead or leaving until it has its share of the replicas.
 	isFilling bool
 	// lacksRepairTarget is that of the last pass's placement.NodeView.

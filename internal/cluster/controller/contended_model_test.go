@@ -32,6 +32,8 @@ type contendedHardware struct {
 	slowMachineShare float64
 	// A machine uses its demand to the power of utilizationExponent. If that is 0, batchingFactor applies.
 	utilizationExponent float64
+	// updateHealth replaces timedModel.updateHealth, unless it is nil.
+	updateHealth func(*modelNode)
 }
 
 // contendedMachine is the part of a modelNode that modelWorkload.hardware uses.
@@ -87,7 +89,11 @@ func (m *timedModel) serveOnContendedMachines() {
 		}
 		m.countRequests(node, refusedShare)
 		node.observeWrites(rate*modelWriteShare*modelStep.Seconds(), m.hardware.computeDelay(demand)+time.Duration(node.queueSeconds*float64(time.Second)))
-		m.updateHealth(node)
+		if m.hardware.updateHealth != nil {
+			m.hardware.updateHealth(node)
+		} else {
+			m.updateHealth(node)
+		}
 	}
 }
 

@@ -74,7 +74,7 @@ func (s *termState) executeAction(ctx context.Context, planned placement.Action)
 	})
 	s.config.Logger.Log(ctx, level, "sent a placement action", "operation", planned.Operation.String(), "shard_id", planned.Descriptor.ShardId,
 		"add_node_id", planned.Add, "remove_node_id", planned.Remove, "other_shard_id", planned.Other,
-		"code", response.Code.Name(), "message", response.Message)
+		"reason", planned.Reason, "code", response.Code.Name(), "message", response.Message)
 	now := s.config.Runtime.Now()
 	if planned.Operation == wire.Operation_OPERATION_SPLIT && response.Code == wire.Code_CODE_OK &&
 		response.Route.GetShard().GetShardId() == planned.Descriptor.ShardId {

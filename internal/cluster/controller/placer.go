@@ -144,6 +144,7 @@ func (p *placer) preparePass(now time.Time, elapsed time.Duration) (input placem
 			shard.activeAt = now
 		}
 		shard.history.ObserveNodes(placement.MeasureReplicaSet(shard.route.Shard, measured, c.meanRate), now)
+		shard.rateAverage.AddSample(shard.load, now)
 		shard.isInUse = shard.isInUse || shard.load.Rate >= c.policy.GetLowLoadRate() || shard.load.SizeBytes > c.policy.GetCheapCopyBytes()
 		if shard.move.Destination != nil && (shard.move.HasTimedOut(now) || p.isMoveOver(shard, now)) {
 			shard.move.Destination = nil
@@ -172,6 +173,7 @@ func (c *cluster) measureNodes(now time.Time, elapsed time.Duration) (liveCount 
 	c.removeDelayedLeaders(congested)
 	for index, entry := range live {
 		entry.utilization.AddSample(placement.EstimateUtilization(metrics[index], latencyLimit), min(1, float64(elapsed)/float64(utilizationPeriod)))
+		entry.slowness.AddSample(metrics[index].GetDegradation() != nil || placement.IsCongested(metrics[index], latencyLimit), elapsed)
 		servedRate := float64(metrics[index].GetOperationRate() - metrics[index].GetOverloadedRate())
 		if servedRate >= c.policy.GetLowLoadRate() && congested[keyspace.NodeID(entry.node.Id)] != nil {
 			entry.capacity.ObserveCongestion(servedRate*float64(len(live))/totalRate, elapsed, now)

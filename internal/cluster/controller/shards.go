@@ -23,8 +23,9 @@ type shardEntry struct {
 	refusals               placement.Refusals
 	movedAt, transferredAt time.Time
 	// activeAt is the last time that the shard was not cold, changed its span or began a merge.
-	activeAt time.Time
-	history  placement.LoadHistory
+	activeAt    time.Time
+	history     placement.LoadHistory
+	rateAverage placement.RateAverage
 	// isInUse is set once the shard has had load or data, or if placement created it. Until then it may be from
 	// a split that a client requested before a load, perhaps of an earlier controller, and spreads at once.
 	isInUse bool

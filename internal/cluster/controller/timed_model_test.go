@@ -60,6 +60,8 @@ type modelWorkload struct {
 	loadSeconds float64
 	// computeRateBelow returns the requests a second for the keys below number.
 	computeRateBelow func(number, seconds float64) float64
+	// perturbRate returns the rate of a shard in one step, and is nil for a load without noise.
+	perturbRate func(*modelShard) float64
 }
 
 // timedModel runs the production meters, reports and planner against nodes that refuse their excess load, and copies that take time.
@@ -237,6 +239,9 @@ func (m *timedModel) serveRequests() {
 		if !m.cachesRates || m.elapsed >= shard.rateExpiry {
 			shard.rate = m.computeRateBelow(shard.end, m.elapsed.Seconds()) - m.computeRateBelow(shard.start, m.elapsed.Seconds())
 			shard.rateExpiry = m.elapsed.Truncate(time.Second) + time.Second
+			if m.perturbRate != nil {
+				shard.rate = m.perturbRate(shard)
+			}
 		}
 		for _, replica := range shard.route.Shard.Replicas {
 			node := m.nodes[replica.NodeId-1]

@@ -61,7 +61,7 @@ func (p *placer) buildNodeView(n *nodeEntry, now time.Time) placement.NodeView {
 		view.AvailableBytes = (n.report.Metrics.GetDisk().GetAvailableBytes() + spaceStepBytes - 1) / spaceStepBytes * spaceStepBytes
 		view.ReservedBytes = view.AvailableBytes - measureSpareBytes(n.report.Metrics.GetDisk())
 		view.Utilization = math.Round(n.utilization.Process*utilizationSteps) / utilizationSteps
-		view.Capacity = n.capacity.GetCapacity(now)
+		view.Capacity, view.Slowness = n.capacity.GetCapacity(now), n.slowness.GetSlowness()
 		view.HasLastingFullDisk = view.IsDiskFull && n.fullFor >= fullDiskDelay
 		view.IsSettled = n.report.ClockHealthy && n.healthyFor >= settleDelay
 	case n.isRetired:
@@ -116,9 +116,10 @@ func (p *placer) buildShardView(entry *shardEntry, now time.Time) placement.Shar
 		RefusedSuccessors: entry.refusals.ListSuccessors(now), Refusal: entry.refusals.Describe(now),
 	}
 	view.Load.Rate = entry.history.ExcludeBurst(entry.load.Rate, now)
+	view.TransientRate = entry.rateAverage.GetTransientRate(view.Load.Rate, view.Nodes)
 	if view.IsCatalog() {
 		// The catalog's lasting load is the nodes' reports, which in a large cluster exceed a node's share of the requests.
-		view.Load.Rate = reportCost * float64(c.nodeCount) / c.getSteadyReportInterval().Seconds()
+		view.Load.Rate, view.TransientRate = reportCost*float64(c.nodeCount)/c.getSteadyReportInterval().Seconds(), 0
 	}
 	if !entry.history.Nodes.HasBusyNode() {
 		view.Load.Parts = nil

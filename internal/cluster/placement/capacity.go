@@ -105,7 +105,7 @@ func (p *planner) relieveLeader(source *nodeLoad) bool {
 		}
 	}
 	if bestShard != nil {
-		p.transferLeader(bestShard, bestTarget)
+		p.rebalanceLeader(bestShard, bestTarget, "capacity")
 	}
 	return bestShard != nil
 }

@@ -66,6 +66,12 @@ func (p *planner) transferLeader(shard *ShardView, target *nodeLoad) {
 	p.emit(shard, Action{Operation: wire.Operation_OPERATION_TRANSFER_LEADER, Add: target.ID, Destination: shard.Destination, IsOptional: isOptional})
 }
 
+// rebalanceLeader is transferLeader with an Action.Reason.
+func (p *planner) rebalanceLeader(shard *ShardView, target *nodeLoad, reason string) {
+	p.transferLeader(shard, target)
+	p.actions[len(p.actions)-1].Reason = reason
+}
+
 // balanceLeaders evens out the leader load of busy nodes, and the leader counts of a cluster with low load.
 // Each transfer lowers the sum of the squared loads or counts, and the second kind makes no node busy.
 func (p *planner) balanceLeaders() {
@@ -103,7 +109,7 @@ func (n *nodeLoad) acceptsCaughtUpShards() bool {
 // A target that is catching up relieves a busy source of each shard as it catches up. That source has ever more
 // entries to send to it, and would otherwise have no capacity left for the remaining copies.
 func (p *planner) canTransfer(shard *ShardView, source, target *nodeLoad, maxTransferCount int) bool {
-	if !target.acceptsCaughtUpShards() || (target.DelaysWrites && !source.DelaysWrites) ||
+	if !target.acceptsCaughtUpShards() || target.isOnProbation(&source.NodeView) || (target.DelaysWrites && !source.DelaysWrites) ||
 		target.Utilization > max(busyUtilization, source.Utilization) || max(source.transferCount, target.transferCount) >= maxTransferCount {
 		return false
 	}
@@ -112,13 +118,24 @@ func (p *planner) canTransfer(shard *ShardView, source, target *nodeLoad, maxTra
 
 // computeMeanLeaderRate returns the load that transfers alone could give each node that may lead the shard.
 func (p *planner) computeMeanLeaderRate(shard *ShardView) float64 {
-	var total, count float64
+	current, _ := p.computeMeanLeaderRates(shard)
+	return current
+}
+
+// computeMeanLeaderRates returns that load by the last reports, and by the shards' averages.
+func (p *planner) computeMeanLeaderRates(shard *ShardView) (current, lasting float64) {
+	leader, count := p.getNode(shard.Leader), 0.0
 	for _, node := range shard.members {
-		if (node.acceptsLeaderships() && p.hasCapacity(node, shard.Load.Rate/2)) || node.ID == shard.Leader {
-			total, count = total+node.leaderRate, count+1
+		if (node.acceptsLeaderships() && !node.isOnProbation(&leader.NodeView) && p.hasCapacity(node, shard.Load.Rate/2)) || node == leader {
+			current, lasting, count = current+node.leaderRate, lasting+node.getLastingRate(), count+1
 		}
 	}
-	return total / max(count, 1)
+	return current / max(count, 1), lasting / max(count, 1)
+}
+
+// isUneven reports whether a transfer from a node with sourceRate to one with targetRate would bring either within tolerance of meanRate.
+func isUneven(sourceRate, targetRate, meanRate, tolerance float64) bool {
+	return sourceRate-targetRate > tolerance && (sourceRate > meanRate+tolerance || targetRate < meanRate-tolerance)
 }
 
 // isTooHotForAnyNode reports whether the shard stays with its leader, and so keeps its samples for a split. The leader's others leave.
@@ -141,14 +158,14 @@ func (p *planner) shedLeaderLoad(source *nodeLoad) bool {
 			if !shard.isTransferableFrom(source) || p.isTooHotForAnyNode(shard) {
 				continue
 			}
-			meanRate := p.computeMeanLeaderRate(shard)
+			meanRate, lastingMeanRate := p.computeMeanLeaderRates(shard)
 			tolerance := source.getRateTolerance(meanRate)
 			for _, target := range shard.members {
-				difference := source.leaderRate - target.leaderRate
-				isOutside := source.leaderRate > meanRate+tolerance || target.leaderRate < meanRate-tolerance
-				if !isOutside || difference <= tolerance || !p.canTransfer(shard, source, target, maxNodeTransfers) {
+				if !isUneven(source.leaderRate, target.leaderRate, meanRate, tolerance) ||
+					!isUneven(source.getLastingRate(), target.getLastingRate(), lastingMeanRate, tolerance) || !p.canTransfer(shard, source, target, maxNodeTransfers) {
 					continue
 				}
+				difference := min(source.leaderRate-target.leaderRate, source.getLastingRate()-target.getLastingRate())
 				if gain := computeGain(shard.Load.Rate, difference); gain > bestGain && p.hasCapacity(target, shard.Load.Rate) {
 					bestShard, bestTarget, bestGain = shard, target, gain
 				}
@@ -164,10 +181,10 @@ func (p *planner) shedLeaderLoad(source *nodeLoad) bool {
 			}
 		}
 		if bestReturned != nil {
-			p.transferLeader(bestReturned, source)
+			p.rebalanceLeader(bestReturned, source, "exchange")
 		}
 		if bestShard != nil {
-			p.transferLeader(bestShard, bestTarget)
+			p.rebalanceLeader(bestShard, bestTarget, "load")
 			return true
 		}
 	}
@@ -197,6 +214,6 @@ func (p *planner) balanceLeaderCount(shard *ShardView, candidates []*nodeLoad) {
 	difference := source.leaderCount - target.leaderCount
 	maxTransferCount := max(maxNodeTransfers, min(source.leaderCount/leaderCountPasses, difference/8))
 	if difference >= 2 && p.canTransfer(shard, source, target, maxTransferCount) {
-		p.transferLeader(shard, target)
+		p.rebalanceLeader(shard, target, "count")
 	}
 }

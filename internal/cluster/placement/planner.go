@@ -49,6 +49,8 @@ type NodeView struct {
 	Utilization float64
 	// Capacity is that of the node's CapacityMeter.
 	Capacity float64
+	// 0 <= Slowness <= 1 is that of its SlownessMeter.
+	Slowness float64
 	// AvailableBytes is the disk space left, or 0 if that is unknown.
 	AvailableBytes uint64
 	// ReservedBytes is the part of it that new replicas may not use.
@@ -89,6 +91,8 @@ type ShardView struct {
 	// Destination holds the nodes that the shard is moving to, one replica at a time, or is nil.
 	Destination []keyspace.NodeID
 	Load        ShardLoad
+	// TransientRate is the difference of Load.Rate from the shard's RateAverage.
+	TransientRate float64
 	// IsReady is set if the leader serves and no action is pending. The planner acts on no other shard.
 	IsReady bool
 	// WasMoved and WasTransferred are set for Policy.MoveCooldown and Policy.TransferCooldown.
@@ -146,6 +150,8 @@ type Action struct {
 	StartsCooldown bool
 	// IsOptional is set for a transfer that only balances load.
 	IsOptional bool
+	// Reason names the rule that planned such a transfer, for the log.
+	Reason string
 	// EndsCooldown is set for a split that ends a move.
 	EndsCooldown bool
 	SplitKey     keyspace.Key
@@ -161,7 +167,7 @@ type nodeLoad struct {
 	// shards may also hold shards that this pass has moved away.
 	shards                    []*ShardView
 	replicaCount, leaderCount int
-	leaderRate                float64
+	leaderRate, transientRate float64
 	// totals sums the weights of the node's replicas.
 	totals      weights
 	storedBytes uint64
@@ -315,6 +321,7 @@ func (p *planner) addLeaderLoad(shard *ShardView, sign int) {
 			leader.leaderCount += sign
 		}
 		leader.leaderRate += float64(sign) * shard.Load.Rate
+		leader.transientRate += float64(sign) * shard.TransientRate
 		return
 	}
 	for _, node := range shard.members {

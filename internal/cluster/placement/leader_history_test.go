@@ -1,0 +1,63 @@
+package placement
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestRateAverageFollowsOnlyALastingChange(t *testing.T) {
+	var average RateAverage
+	now := time.Unix(0, 0)
+	measureTransientRate := func(rate float64, seconds int) float64 {
+		for range seconds {
+			now = now.Add(time.Second)
+			average.AddSample(ShardLoad{Rate: rate}, now)
+		}
+		return average.GetTransientRate(rate, ReplicaSetLoad{})
+	}
+	require.Zero(t, measureTransientRate(1000, 60))
+	require.InDelta(t, -1000, measureTransientRate(0, 2), 100, "a stall")
+	require.InDelta(t, 500, measureTransientRate(1500, 3), 50)
+	require.Zero(t, average.GetTransientRate(1500, ReplicaSetLoad{IsOverloaded: true}))
+	require.InDelta(t, 0, measureTransientRate(1500, 120), 20)
+	require.Zero(t, measureTransientRate(6000, 3), "a jump")
+}
+
+func TestTransientLoadMovesNoLeadership(t *testing.T) {
+	m := newModel(t, 30, 1, 1, 1)
+	for index := range m.Shards[1:] {
+		shard := &m.Shards[index+1]
+		if shard.Load.Rate = 200; shard.Leader == 1 {
+			shard.Load.Rate, shard.TransientRate = 390, 190
+		}
+	}
+	require.Empty(t, m.plan())
+	for index := range m.Shards {
+		m.Shards[index].TransientRate = 0
+	}
+	require.NotEmpty(t, m.plan())
+}
+
+func TestRecentlySlowNodeGetsLeadershipsOnlyFromBusyOrEquallySlowNodes(t *testing.T) {
+	var meter SlownessMeter
+	for range 20 {
+		meter.AddSample(true, time.Second)
+	}
+	countLeaderships := func(modifyPeer func(*NodeView)) int {
+		m := newModelAfterOutage(t)
+		m.Nodes[0].Slowness = meter.GetSlowness()
+		modifyPeer(&m.Nodes[1])
+		modifyPeer(&m.Nodes[2])
+		m.converge(t)
+		return m.countLeaders()[0]
+	}
+	require.Zero(t, countLeaderships(func(*NodeView) {}))
+	require.InDelta(t, 10, countLeaderships(func(peer *NodeView) { peer.Utilization = 0.75 }), 3)
+	require.InDelta(t, 10, countLeaderships(func(peer *NodeView) { peer.Slowness = meter.GetSlowness() }), 3)
+	for range 200 {
+		meter.AddSample(false, time.Second)
+	}
+	require.InDelta(t, 10, countLeaderships(func(*NodeView) {}), 3)
+}
