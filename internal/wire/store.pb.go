@@ -64,6 +64,7 @@ type Heartbeat struct {
 	LinkDelay int64 `protobuf:"varint,22,opt,name=link_delay,json=linkDelay,proto3" json:"link_delay,omitempty"`
 	CallDelay int64 `protobuf:"varint,23,opt,name=call_delay,json=callDelay,proto3" json:"call_delay,omitempty"`
 	Delay     int64 `protobuf:"varint,24,opt,name=delay,proto3" json:"delay,omitempty"`
+	Jitter    int64 `protobuf:"varint,27,opt,name=jitter,proto3" json:"jitter,omitempty"`
 	// The sender is much slower than its peers.
 	IsDegraded bool `protobuf:"varint,25,opt,name=is_degraded,json=isDegraded,proto3" json:"is_degraded,omitempty"`
 	// The ceiling that the sender would ask for under the longest lease, or 0.
@@ -268,6 +269,13 @@ func (x *Heartbeat) GetCallDelay() int64 {
 func (x *Heartbeat) GetDelay() int64 {
 	if x != nil {
 		return x.Delay
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetJitter() int64 {
+	if x != nil {
+		return x.Jitter
 	}
 	return 0
 }
@@ -800,7 +808,7 @@ var File_internal_wire_store_proto protoreflect.FileDescriptor
 
 const file_internal_wire_store_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/wire/store.proto\x12\x16driftproof.internal.v1\x1a\x1binternal/wire/restart.proto\x1a\x19internal/wire/shard.proto\"\x90\a\n" +
+	"\x19internal/wire/store.proto\x12\x16driftproof.internal.v1\x1a\x1binternal/wire/restart.proto\x1a\x19internal/wire/shard.proto\"\xa8\a\n" +
 	"\tHeartbeat\x12\x12\n" +
 	"\x04wall\x18\x01 \x01(\x03R\x04wall\x12\x1c\n" +
 	"\tmonotonic\x18\x02 \x01(\x03R\tmonotonic\x12 \n" +
@@ -831,7 +839,8 @@ const file_internal_wire_store_proto_rawDesc = "" +
 	"link_delay\x18\x16 \x01(\x03R\tlinkDelay\x12\x1d\n" +
 	"\n" +
 	"call_delay\x18\x17 \x01(\x03R\tcallDelay\x12\x14\n" +
-	"\x05delay\x18\x18 \x01(\x03R\x05delay\x12\x1f\n" +
+	"\x05delay\x18\x18 \x01(\x03R\x05delay\x12\x16\n" +
+	"\x06jitter\x18\x1b \x01(\x03R\x06jitter\x12\x1f\n" +
 	"\vis_degraded\x18\x19 \x01(\bR\n" +
 	"isDegraded\x12)\n" +
 	"\x10reserved_ceiling\x18\x1a \x01(\x06R\x0freservedCeiling\x12!\n" +

@@ -47,6 +47,7 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.LinkDelay = m.LinkDelay
 	r.CallDelay = m.CallDelay
 	r.Delay = m.Delay
+	r.Jitter = m.Jitter
 	r.IsDegraded = m.IsDegraded
 	r.ReservedCeiling = m.ReservedCeiling
 	r.SyncLatency = m.SyncLatency
@@ -284,6 +285,13 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.Jitter != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Jitter))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.ReservedCeiling != 0 {
 		i -= 8
@@ -1039,6 +1047,9 @@ func (m *Heartbeat) SizeVT() (n int) {
 	if m.ReservedCeiling != 0 {
 		n += 10
 	}
+	if m.Jitter != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Jitter))
+	}
 	if m.SyncLatency != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SyncLatency))
 	}
@@ -1728,6 +1739,25 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ReservedCeiling = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 27:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Jitter", wireType)
+			}
+			m.Jitter = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Jitter |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SyncLatency", wireType)
@@ -3379,6 +3409,25 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ReservedCeiling = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 27:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Jitter", wireType)
+			}
+			m.Jitter = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Jitter |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SyncLatency", wireType)
