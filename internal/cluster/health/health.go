@@ -7,6 +7,7 @@
 package health
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -18,6 +19,8 @@ const (
 	delayMargin = 5 * time.Millisecond
 	// Stalls degrade a node only if they take jitterFactor times as long as its peers' do. Chance rarely gives equal nodes such a ratio.
 	jitterFactor = 3
+	// successorCount is the number of a shard's other voters.
+	successorCount = 2
 	// wakeupsPerExchange is about how often a sync or a round trip needs a thread to be scheduled.
 	wakeupsPerExchange = 4
 	// controllerDelay is what the controller of a large cluster can add to its node's delay. Its successor would have that too.
@@ -75,6 +78,9 @@ type PeerSample struct {
 	Link, Call time.Duration
 	// Delay and Jitter are from the peer's own Status.
 	Delay, Jitter time.Duration
+	// Node identifies the peer. SharedLoad is proportional to the recent requests of this node for shards that the peer could lead instead.
+	Node       uint64
+	SharedLoad float64
 }
 
 // Status is the health of a node.
@@ -128,15 +134,18 @@ func (m *Monitor) Update(sample Sample, now time.Duration) Status {
 		}
 		m.slowPeerCount = sample.countSlowPeers(m.status.Delay)
 	// The hold ends early if the peers have become as slow, as under a load that only moved to them, but not if fast ones have only left.
-	case !m.status.IsDegraded(), now-m.slowAt >= m.holdDuration,
+	// It also ends beside far slower ones, which can hand over only to a node that is not degraded.
+	case !m.status.IsDegraded(), now-m.slowAt >= m.holdDuration, IsMuchSlower(current.PeerDelay, m.status.Delay),
 		!isSlower(m.status.Delay) && sample.countSlowPeers(m.status.Delay) > m.slowPeerCount:
 		m.status = Status{Delay: current.Delay + sample.Queue}
 	}
 	m.status.PeerDelay, m.status.DegradationCount = current.PeerDelay, m.degradationCount
 	m.status.Jitter = sample.SyncVariation.UsualJitter + sample.SchedulingVariation.UsualJitter
+	// A node that has become fast by its earlier transfers keeps the rest, which could saturate its successors.
+	latestDelay := current.Delay - sample.SyncVariation.Decrease - wakeupsPerExchange*sample.SchedulingVariation.Decrease
 	if !m.status.IsDegraded() {
 		m.transferShare, m.nextTransferAt = 0, now
-	} else if now >= m.nextTransferAt {
+	} else if now >= m.nextTransferAt && (m.transferShare == 0 || isSlower(latestDelay)) {
 		m.transferShare, m.nextTransferAt = min(m.transferShare+max(1-sample.Utilization, minTransferShare), 1), now+confirmationDelay
 	}
 	m.status.LeaderTransferShare = m.transferShare
@@ -160,11 +169,24 @@ func (s Sample) exceedsPeerDelay(delay, peerDelay time.Duration) bool {
 // isExplainedByJitter reports whether the delay of current is from stalls of the disk or the process, of which the peers have about as many.
 // Three stalls within a meter's period set its delay, so a comparison of delays alone would let chance select a node.
 func (s Sample) isExplainedByJitter(current Status) bool {
-	peerJitter := s.getRankedValue(len(s.Peers)/2, func(peer PeerSample) time.Duration { return peer.Jitter })
+	peerJitter := s.computeReference(func(peer PeerSample) time.Duration { return peer.Jitter })
 	// The stalls that do not yet set a delay are left out, because a ratio of small counts says little.
 	jitter := max(s.SyncVariation.Jitter+s.SchedulingVariation.Jitter-(s.Sync+s.Scheduling)*(recurrenceCount-1)/windowCount, 0)
 	return (current.Cause == CauseDisk || current.Cause == CauseProcess) && jitter < jitterFactor*peerJitter &&
 		!s.exceedsPeerDelay(s.SyncVariation.Sustained+wakeupsPerExchange*s.SchedulingVariation.Sustained, current.PeerDelay)
+}
+
+// computeReference returns the value of the slower half of the peers, or of those that would get most of the node's load if that is higher.
+// A node that its load has made slow may have many fast peers, but its successors would become as slow.
+func (s Sample) computeReference(getValue func(PeerSample) time.Duration) time.Duration {
+	reference := s.getRankedValue(len(s.Peers)/2, getValue)
+	if len(s.Peers) <= successorCount {
+		return reference
+	}
+	s.Peers = slices.SortedFunc(slices.Values(s.Peers), func(a, b PeerSample) int { return cmp.Compare(b.SharedLoad, a.SharedLoad) })
+	minLoad := s.Peers[successorCount-1].SharedLoad / 2
+	s.Peers = slices.DeleteFunc(s.Peers, func(peer PeerSample) bool { return peer.SharedLoad < minLoad })
+	return max(reference, s.getRankedValue(len(s.Peers)/2, getValue))
 }
 
 // getRankedValue returns the value with index rank in the ascending order of the peers' values, or 0 if there is none.
@@ -191,14 +213,14 @@ func (s Sample) countSlowPeers(delay time.Duration) (count int) {
 }
 
 // computeStatus returns the node's delay with its largest part. One slow link, or one peer whose calls fail, may be
-// that peer's fault, so most links or two peers must agree. The slower half of the peers is the reference.
+// that peer's fault, so most links or two peers must agree.
 func (s Sample) computeStatus() Status {
 	link := s.getRankedValue((len(s.Peers)-1)/2, func(peer PeerSample) time.Duration { return peer.Link })
 	call := s.getRankedValue(len(s.Peers)-2, func(peer PeerSample) time.Duration { return peer.Call })
 	// A round trip includes the scheduling of both ends.
 	status := Status{
 		Delay:     s.Sync + s.Loss + max(link, s.Scheduling, call),
-		PeerDelay: s.getRankedValue(len(s.Peers)/2, func(peer PeerSample) time.Duration { return peer.Delay }),
+		PeerDelay: s.computeReference(func(peer PeerSample) time.Duration { return peer.Delay }),
 	}
 	switch {
 	// A process that is late for one timer is late several times in a sync or a round trip.

@@ -159,3 +159,32 @@ func TestBusyNodeTransfersLeadershipInStepsUntilThePeersAreAsSlow(t *testing.T) 
 	}
 	require.EqualValues(t, 1, new(Monitor).Update(makeSample(slow, millisecond, millisecond), now).LeaderTransferShare, "an idle node")
 }
+
+func TestNodeKeepsItsLeadershipsIfItsSuccessorsAreAsSlow(t *testing.T) {
+	const slow, fast = 40 * millisecond, 5 * millisecond
+	for successorDelay, isDegraded := range map[time.Duration]bool{slow / 2: false, fast: true} {
+		sample := makeSample(slow, fast, successorDelay, fast, fast, fast, fast, fast)
+		for index, load := range []float64{300, 9000, 0, 9000, 500, 100, 0} {
+			sample.Peers[index].SharedLoad = load
+		}
+		require.Equal(t, isDegraded, new(Monitor).Update(sample, time.Hour).IsDegraded(), successorDelay)
+	}
+}
+
+// After a zone's loss both remaining nodes of a shard may be degraded, and neither could take the other's leaderships.
+func TestHoldEndsBesideAFarSlowerSuccessor(t *testing.T) {
+	var monitor Monitor
+	require.True(t, monitor.Update(makeSample(30*millisecond, 40*millisecond, millisecond, millisecond), time.Hour).IsDegraded())
+	require.False(t, monitor.Update(makeSample(millisecond, 150*millisecond), time.Hour+time.Second).IsDegraded())
+}
+
+func TestNodeStopsTransferringOnceItIsFast(t *testing.T) {
+	var monitor Monitor
+	now, sample := time.Hour, makeSample(40*millisecond, 3*millisecond, 3*millisecond)
+	sample.Utilization = 0.5
+	update := func(decrease time.Duration) float64 {
+		now, sample.SyncVariation.Decrease = now+confirmationDelay, decrease
+		return monitor.Update(sample, now).LeaderTransferShare
+	}
+	require.Equal(t, []float64{0.5, 0.5, 0.5, 1}, []float64{update(0), update(35 * millisecond), update(35 * millisecond), update(0)})
+}

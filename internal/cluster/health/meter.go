@@ -19,6 +19,8 @@ const (
 type Variation struct {
 	// Sustained is the delay that each of the last recurrenceCount windows has shown.
 	Sustained time.Duration
+	// Decrease is by how much the last window was below the meter's delay.
+	Decrease time.Duration
 	// Jitter is the mean of the windows above their lower quartile. UsualJitter is that, or its average over jitterPeriod if that is more.
 	Jitter, UsualJitter time.Duration
 }
@@ -68,8 +70,9 @@ func (m *Meter) advance(now time.Duration) {
 	}
 	sorted := m.means
 	slices.Sort(sorted[:])
+	m.delay = sorted[windowCount-recurrenceCount]
 	m.updateVariation(number, sorted[windowCount/4])
-	m.delay, m.windowNumber, m.weightedSum, m.weight = sorted[windowCount-recurrenceCount], number, 0, 0
+	m.windowNumber, m.weightedSum, m.weight = number, 0, 0
 }
 
 // updateVariation runs at the start of the window with number. baseDelay is the lower quartile of the windows.
@@ -84,5 +87,5 @@ func (m *Meter) updateVariation(number int64, baseDelay time.Duration) {
 	}
 	weight := min(1, float64(number-m.windowNumber)*float64(windowDuration)/float64(jitterPeriod))
 	m.averageJitter += time.Duration(weight * float64(jitter-m.averageJitter))
-	m.variation = Variation{Sustained: sustained, Jitter: jitter, UsualJitter: max(jitter, m.averageJitter)}
+	m.variation = Variation{Sustained: sustained, Decrease: max(m.delay-m.means[(number-1)%windowCount], 0), Jitter: jitter, UsualJitter: max(jitter, m.averageJitter)}
 }

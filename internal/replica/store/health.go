@@ -29,6 +29,7 @@ type nodeHealth struct {
 	segmentsReadAt time.Duration
 	trafficCount   uint64
 	scheduling     health.SchedulingMeter
+	sharedLoad     sharedLoadMeter
 	monitor        health.Monitor
 	// The process had used processTime of each core at updatedAt.
 	updatedAt, processTime time.Duration
@@ -77,6 +78,10 @@ func (s *Store) tickHealth(now hlc.Reading, interval time.Duration) {
 	if s.wasOverloaded(now.Monotonic) {
 		sample.Queue = admission.BurstTimeout
 	}
+	if !h.getStatus().IsDegraded() { // A degraded node keeps the loads that it had as a leader.
+		h.sharedLoad.measureLoads(s.registry.visitRequestCounts, s.counters.requests.Load(), now.Monotonic)
+	}
+	h.sharedLoad.setSharedLoads(sample.Peers)
 	sample.Loss = s.measureLoss(len(sample.Peers), now.Monotonic)
 	previous, status := h.getStatus(), h.monitor.Update(sample, now.Monotonic)
 	h.status.Store(&status)
