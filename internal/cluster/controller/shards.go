@@ -113,8 +113,14 @@ func (c *cluster) recordRefusal(refused placement.Action, err error, now time.Ti
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	entry := c.shardsByID[refused.Descriptor.ID()]
-	if entry != nil && entry.route.Shard.Generation == refused.Descriptor.Generation && entry.refusals.Record(refused, err, now) && entry.pending.Add == refused.Add {
+	if entry == nil || entry.route.Shard.Generation != refused.Descriptor.Generation {
+		return
+	}
+	if hasNewChoice := entry.refusals.Record(refused, err, now); (hasNewChoice || refused.IsOptional) && entry.pending.Add == refused.Add {
 		entry.pendingUntil, c.hasChanged = time.Time{}, true
+		if refused.IsOptional { // The cooldown now concerns only that target, which may be in a zone that has just failed.
+			entry.transferredAt = time.Time{}
+		}
 	}
 }
 

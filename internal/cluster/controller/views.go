@@ -116,6 +116,7 @@ func (p *placer) buildShardView(entry *shardEntry, now time.Time) placement.Shar
 		RefusedSuccessors: entry.refusals.ListSuccessors(now), Refusal: entry.refusals.Describe(now),
 	}
 	view.Load.Rate = entry.history.ExcludeBurst(entry.load.Rate, now)
+	view.RefusedTargets = entry.refusals.ListSuccessorsWithin(c.policy.TransferCooldown, now)
 	view.TransientRate = entry.rateAverage.GetTransientRate(view.Load.Rate, view.Nodes)
 	if view.IsCatalog() {
 		// The catalog's lasting load is the nodes' reports, which in a large cluster exceed a node's share of the requests.

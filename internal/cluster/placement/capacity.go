@@ -96,7 +96,8 @@ func (p *planner) relieveLeader(source *nodeLoad) bool {
 			continue
 		}
 		for _, target := range shard.members {
-			if target == source || !target.acceptsLeaderships() || p.computeCapacityShare(target, shard.Load.Rate) > max(1, capacityShare*sourceShare) {
+			if target == source || !target.acceptsLeaderships() || shard.wasRefusedBy(target) ||
+				p.computeCapacityShare(target, shard.Load.Rate) > max(1, capacityShare*sourceShare) {
 				continue
 			}
 			if rank := [2]float64{math.Abs(shard.Load.Rate - excessRate), target.leaderRate}; bestShard == nil || slices.Compare(rank[:], bestRank[:]) < 0 {

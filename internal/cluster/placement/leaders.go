@@ -109,7 +109,7 @@ func (n *nodeLoad) acceptsCaughtUpShards() bool {
 // A target that is catching up relieves a busy source of each shard as it catches up. That source has ever more
 // entries to send to it, and would otherwise have no capacity left for the remaining copies.
 func (p *planner) canTransfer(shard *ShardView, source, target *nodeLoad, maxTransferCount int) bool {
-	if !target.acceptsCaughtUpShards() || target.isOnProbation(&source.NodeView) || (target.DelaysWrites && !source.DelaysWrites) ||
+	if !target.acceptsCaughtUpShards() || target.isOnProbation(&source.NodeView) || shard.wasRefusedBy(target) || (target.DelaysWrites && !source.DelaysWrites) ||
 		target.Utilization > max(busyUtilization, source.Utilization) || max(source.transferCount, target.transferCount) >= maxTransferCount {
 		return false
 	}
@@ -126,7 +126,7 @@ func (p *planner) computeMeanLeaderRate(shard *ShardView) float64 {
 func (p *planner) computeMeanLeaderRates(shard *ShardView) (current, lasting float64) {
 	leader, count := p.getNode(shard.Leader), 0.0
 	for _, node := range shard.members {
-		if (node.acceptsLeaderships() && !node.isOnProbation(&leader.NodeView) && p.hasCapacity(node, shard.Load.Rate/2)) || node == leader {
+		if (node.acceptsLeaderships() && !node.isOnProbation(&leader.NodeView) && !shard.wasRefusedBy(node) && p.hasCapacity(node, shard.Load.Rate/2)) || node == leader {
 			current, lasting, count = current+node.leaderRate, lasting+node.getLastingRate(), count+1
 		}
 	}
@@ -174,7 +174,8 @@ func (p *planner) shedLeaderLoad(source *nodeLoad) bool {
 				}
 				for _, returned := range target.shards[:min(len(target.shards), maxCandidateShards)] {
 					gain := computeGain(shard.Load.Rate-returned.Load.Rate, difference)
-					if gain > bestGain && p.hasCapacity(target, shard.Load.Rate-returned.Load.Rate) && returned.isTransferableFrom(target) && slices.Contains(returned.members, source) {
+					if gain > bestGain && p.hasCapacity(target, shard.Load.Rate-returned.Load.Rate) && returned.isTransferableFrom(target) &&
+						slices.Contains(returned.members, source) && !returned.wasRefusedBy(source) {
 						bestShard, bestReturned, bestTarget, bestGain = shard, returned, target, gain
 					}
 				}
@@ -195,6 +196,10 @@ func (s *ShardView) isTransferableFrom(node *nodeLoad) bool {
 	return s.IsReady && s.Leader == node.ID && !s.WasTransferred && !s.IsCatalog()
 }
 
+func (s *ShardView) wasRefusedBy(node *nodeLoad) bool {
+	return slices.Contains(s.RefusedTargets, node.ID)
+}
+
 func (p *planner) balanceLeaderCount(shard *ShardView, candidates []*nodeLoad) {
 	if shard.IsCatalog() {
 		return
@@ -203,7 +208,8 @@ func (p *planner) balanceLeaderCount(shard *ShardView, candidates []*nodeLoad) {
 	var target *nodeLoad
 	for _, node := range candidates {
 		staysLowLoad := node.leaderRate+shard.Load.Rate < 0.8*p.Policy.GetLowLoadRate()
-		if staysLowLoad && node.acceptsLeaderships() && (target == nil || node.leaderCount < target.leaderCount) {
+		if staysLowLoad && node.acceptsLeaderships() && !node.isOnProbation(&source.NodeView) && !shard.wasRefusedBy(node) &&
+			(target == nil || node.leaderCount < target.leaderCount) {
 			target = node
 		}
 	}

@@ -110,6 +110,8 @@ type ShardView struct {
 	// RefusedSuccessors and Refusal follow from its Refusals.
 	RefusedSuccessors []keyspace.NodeID
 	Refusal           string
+	// RefusedTargets holds the nodes to which a transfer has failed within Policy.TransferCooldown.
+	RefusedTargets []keyspace.NodeID
 	// startsCooldown is set by the planner for the action of this pass.
 	startsCooldown bool
 	// isPaired is set by the planner for a shard that is about to merge.

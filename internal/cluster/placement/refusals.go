@@ -41,9 +41,14 @@ func (r *Refusals) Record(refused Action, err error, now time.Time) (hasNewChoic
 }
 
 // ListSuccessors returns the nodes to which a transfer has failed, the latest last.
-func (r *Refusals) ListSuccessors(now time.Time) (nodes []keyspace.NodeID) {
+func (r *Refusals) ListSuccessors(now time.Time) []keyspace.NodeID {
+	return r.ListSuccessorsWithin(StepTimeout, now)
+}
+
+// ListSuccessorsWithin is ListSuccessors for the failures of the last period.
+func (r *Refusals) ListSuccessorsWithin(period time.Duration, now time.Time) (nodes []keyspace.NodeID) {
 	for _, successor := range r.successors {
-		if now.Sub(successor.refusedAt) < StepTimeout {
+		if now.Sub(successor.refusedAt) < period {
 			nodes = append(nodes, successor.node)
 		}
 	}
