@@ -117,7 +117,8 @@ func (e *election) scheduleFirstCampaign() {
 	}
 }
 
-// getCampaignDelay orders the voters differently in each shard and term, which spreads a failed node's leaderships. A degraded node goes last.
+// getCampaignDelay orders the voters differently in each shard and term, which spreads a failed node's leaderships.
+// Nodes that are degraded or overloaded go last.
 func (e *election) getCampaignDelay() time.Duration {
 	m := e.member
 	var rank, count uint64
@@ -129,11 +130,12 @@ func (e *election) getCampaignDelay() time.Duration {
 			count++
 		}
 	}
-	if m.host.Conditions().IsDegraded {
-		return time.Duration(count) * campaignStagger
-	}
 	// The multiplier hashes the ID, whose low bits correlate with the shard's placement.
-	return time.Duration((rank+(m.state.Shard.ShardId*0x9e3779b97f4a7c15)>>40+m.term)%count) * campaignStagger
+	rank = (rank + (m.state.Shard.ShardId*0x9e3779b97f4a7c15)>>40 + m.term) % count
+	if conditions := m.host.Conditions(); conditions.IsDegraded || conditions.IsOverloaded {
+		rank += count
+	}
+	return time.Duration(rank) * campaignStagger
 }
 
 // postponeCampaign leaves another candidate the time for its own syncs and for those of its voters.

@@ -32,7 +32,7 @@ func (t *Table) SamplePeers(now hlc.Reading) (samples []health.PeerSample) {
 	defer t.mutex.Unlock()
 	for _, peer := range t.peers {
 		if sample, link := peer.delays.reported, peer.delays.link.GetDelay(now.Monotonic); peer.IsAlive() && min(link, sample.Link) > 0 {
-			sample.Link = max(sample.Link, link)
+			sample.Node, sample.Link = uint64(peer.Node), max(sample.Link, link)
 			samples = append(samples, sample)
 		}
 	}
