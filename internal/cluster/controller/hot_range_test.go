@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // runTimedModel returns the longest overload and the copied share of the written bytes, after the warm-up.
@@ -125,4 +127,22 @@ func TestRecentKeysAreRelievedOnUnequalNodes(t *testing.T) {
 	}
 	t.Logf("%.2f%% refused after 30 s", 100*refusedCount/requestCount)
 	require.Less(t, refusedCount/requestCount, 0.001)
+}
+
+// The range has 10,000 keys and moves by 1,000 a second, on three busy nodes.
+func TestMergesKeepUpWithADriftingRange(t *testing.T) {
+	const keyCount, hotKeyCount, driftRate, rate = 700e3, 10e3, 1000, 4000
+	m := newTimedModel(t, modelWorkload{
+		zoneSize: 1, shardCount: 3, nodeCapacity: 1700, keyCount: keyCount,
+		computeRateBelow: func(number, seconds float64) float64 {
+			return rate * min(1, max(0, number-driftRate*seconds)/hotKeyCount)
+		},
+	})
+	m.placer.lastInitialShard, m.cluster.policy.MergeDelay = 4, 20*time.Second
+	m.run(5 * time.Minute)
+	previousCount := len(m.cluster.shards)
+	totals := m.run(5 * time.Minute)
+	t.Logf("from %d to %d shards, actions %v", previousCount, len(m.cluster.shards), totals.actionCounts)
+	require.Greater(t, totals.actionCounts[wire.Operation_OPERATION_SPLIT], 70, "more than one in each MergeInterval")
+	require.Less(t, len(m.cluster.shards), previousCount+10)
 }

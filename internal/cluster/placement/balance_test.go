@@ -359,3 +359,13 @@ func TestRequestedSplitsLeaveNoRunOfNeighboursOnOneNode(t *testing.T) {
 		}
 	}
 }
+
+func TestNeighbourOnOtherNodesDoesNotPreventAMerge(t *testing.T) {
+	m := newModel(t, 4, 2, 2, 2)
+	m.LastInitialShard = 3
+	for index := range m.Shards[2:] {
+		m.Shards[index+2].Load.SizeBytes, m.Shards[index+2].IsCold = 2*m.Policy.GetCheapCopyBytes(), true
+	}
+	require.Zero(t, m.converge(t))
+	require.Equal(t, 1, m.operationCounts[wire.Operation_OPERATION_MERGE])
+}

@@ -7,8 +7,13 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// nodesPerMergeMove keeps the copies for merges, which are never urgent, out of the cluster's p99.
-const nodesPerMergeMove = 100
+const (
+	// nodesPerMergeMove keeps the copies for merges, which are never urgent, out of the cluster's p99.
+	nodesPerMergeMove = 100
+	// maxNodeMerges bounds the merges that start together on a node, and so share its flushes.
+	// In each Policy.MergeInterval that exceeds the splits of a drifting range, each of which needs a new measurement.
+	maxNodeMerges = 8
+)
 
 // planMerges merges small cold neighbours. An idle shard costs little, so one moves to its neighbour's nodes only if it is nearly empty.
 func (p *planner) planMerges() {
@@ -18,6 +23,7 @@ func (p *planner) planMerges() {
 			moveBudget--
 		}
 	}
+	mergeCounts := map[*nodeLoad]int{}
 	for index := 1; index < len(p.Shards); index++ {
 		left, right := &p.Shards[index-1], &p.Shards[index]
 		if !p.shouldMerge(left, right) {
@@ -29,15 +35,20 @@ func (p *planner) planMerges() {
 		}
 		switch {
 		case !hasSameNodes(left.members, right.members):
-			if moveBudget > 0 && fixed.IsReady && p.isMovable(moved) && !moved.WasMoved && moved.Load.SizeBytes <= p.Policy.GetCheapCopyBytes() && len(left.members) == len(right.members) &&
+			if moved.Destination == nil && (moved.WasMoved || moved.Load.SizeBytes > p.Policy.GetCheapCopyBytes()) {
+				continue // The right shard may merge with its other neighbour.
+			}
+			if moveBudget > 0 && fixed.IsReady && p.isMovable(moved) && len(left.members) == len(right.members) &&
 				!slices.ContainsFunc(fixed.members, func(node *nodeLoad) bool { return !node.canReceive() }) {
 				p.startMove(moved, fixed.members, true)
 				moveBudget--
 			}
 		case left.IsReady && right.IsReady &&
-			!slices.ContainsFunc(left.members, func(node *nodeLoad) bool { return node.HasMerged || !node.IsSettled || node.IsDegraded }):
+			!slices.ContainsFunc(left.members, func(node *nodeLoad) bool {
+				return node.HasMerged || mergeCounts[node] == maxNodeMerges || !node.IsSettled || node.IsDegraded
+			}):
 			for _, node := range left.members {
-				node.HasMerged = true
+				mergeCounts[node]++
 			}
 			p.emit(left, Action{Operation: wire.Operation_OPERATION_MERGE, Other: right.Descriptor.ID()})
 			right.IsReady = false

@@ -27,7 +27,7 @@ type Policy struct {
 	BusyRate float64
 	// MergeDelay is how long two shards must have been cold, with unchanged spans, before they merge.
 	MergeDelay time.Duration
-	// MergeInterval separates the merges that involve one node, because each flushes its engine.
+	// MergeInterval separates the groups of merges that involve one node, because each flushes its engine.
 	MergeInterval time.Duration
 	// TransferCooldown and MoveCooldown are the least times between two transfers, and two moves, that balancing gives one shard.
 	TransferCooldown, MoveCooldown time.Duration
