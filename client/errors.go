@@ -41,7 +41,7 @@ var (
 	// ErrLimitExceeded means that the call would exceed a limit on the number of snapshots or tokens, or puts a key
 	// in a group that it would enlarge beyond [MaxGroupBytes], or in a tenant that has reached its StoredBytes in [Limits]. A retry fails until some are removed.
 	ErrLimitExceeded = newSentinel(wire.Code_CODE_LIMIT_EXCEEDED, "limit exceeded")
-	// ErrOverloaded means that the node shed the request. Back off before you repeat the call.
+	// ErrOverloaded means that the tenant is over a rate limit, or that the node stayed too busy during a wait of up to 2 s. Back off before you repeat the call.
 	ErrOverloaded = newSentinel(wire.Code_CODE_OVERLOADED, "node is overloaded")
 	// ErrDiskFull means that the shard has no majority of replicas with room for the write.
 	ErrDiskFull = newSentinel(wire.Code_CODE_DISK_FULL, "disk is full")

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -19,26 +20,37 @@ const (
 	requestCredit, answerCredit = 8, 9
 )
 
-// backpressure repeats a node's CODE_OVERLOADED locally, since a node must read and decode what it refuses.
-// After a refusal, requests pass as fast as the shard answers the tenant, and at least once in minSuppressionPeriod.
-// A refusal may be due to the tenant's rate limit, so it is not repeated for a request that is exempt from that.
+// backpressure keeps the excess of a shard and tenant in the client after CODE_OVERLOADED, since a node must read and decode what it refuses.
+// Requests then pass as fast as the shard answers the tenant, and the others wait for a turn: see suppression.awaitTurn.
+// A refusal may be due to the tenant's rate limit, so it does not affect a request that is exempt from that.
 type backpressure struct {
-	// slots are indexed by a hash of shard and tenant. A collision only drops a suppression.
-	// Writes have their own, so that a quota of written bytes suppresses no read.
-	slots, writeSlots [1024]atomic.Pointer[suppression]
+	// slots are indexed by a hash of shard and tenant. Writes have their own, so that a quota of written bytes suppresses no read.
+	slots, writeSlots [1024]suppressionSlot
+	// mutex serializes the changes of the slots. It precedes that of a suppression.
+	mutex sync.Mutex
 }
+
+// suppressionSlot holds a slice that is never modified, or nil.
+type suppressionSlot = atomic.Pointer[[]*suppression]
 
 type suppression struct {
 	shard, tenant uint64
 
 	mutex sync.Mutex
-	// passedAt is the time of the first refusal, or of the last request that passed.
-	until, passedAt time.Time
-	credit          int
-	message         string
+	// passedAt is the time of the first refusal, or of the last request that passed. answeredAt is that refusal's, or the last answer's.
+	until, passedAt, answeredAt time.Time
+	credit                      int
+	// message and isShed are those of the last refusal.
+	message string
+	isShed  bool
+	waiters waiterHeap
+	// isServing is set while a task runs serveWaiters.
+	isServing bool
+	// sustainedUntil is maxTurnWait after the last evidence of a sustained overload.
+	sustainedUntil time.Time
 }
 
-func (b *backpressure) getSlot(request *wire.Request) *atomic.Pointer[suppression] {
+func (b *backpressure) getSlot(request *wire.Request) *suppressionSlot {
 	index := (request.ShardId*31 + request.TenantId) % uint64(len(b.slots))
 	// safeguard: quota-spares-reads
 	if request.MayStore() {
@@ -48,55 +60,115 @@ func (b *backpressure) getSlot(request *wire.Request) *atomic.Pointer[suppressio
 }
 
 func (b *backpressure) findSuppression(request *wire.Request) *suppression {
-	s := b.getSlot(request).Load()
-	if s == nil || s.shard != request.ShardId || s.tenant != request.TenantId || !request.IsRateLimited() {
-		return nil
+	if listed := b.getSlot(request).Load(); listed != nil && request.IsRateLimited() {
+		for _, s := range *listed {
+			if s.shard == request.ShardId && s.tenant == request.TenantId {
+				return s
+			}
+		}
+	}
+	return nil
+}
+
+// updateSlot removes the ended suppressions of request's slot. If isRefused, it returns that of request, which it may add.
+func (b *backpressure) updateSlot(request *wire.Request, isRefused bool, now time.Time) (s *suppression) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	slot := b.getSlot(request)
+	var kept []*suppression
+	if listed := slot.Load(); listed != nil {
+		kept = slices.DeleteFunc(slices.Clone(*listed), func(s *suppression) bool { return s.hasEnded(now) })
+	}
+	slot.Store(&kept)
+	if s = b.findSuppression(request); s == nil && isRefused {
+		s = &suppression{shard: request.ShardId, tenant: request.TenantId, until: now.Add(minSuppressionPeriod), passedAt: now, answeredAt: now}
+		slot.Store(new(append(slices.Clip(kept), s)))
 	}
 	return s
 }
 
-// recordResponse takes the final response to a request that was sent at sentAt.
-func (b *backpressure) recordResponse(request *wire.Request, response *wire.Response, sentAt time.Time, getNow func() time.Time) {
-	s, isRefusal := b.findSuppression(request), response.Code == wire.Code_CODE_OVERLOADED
-	// Waiting polls have limits of their own, and a watch backs off by itself.
-	if isRefusal && (request.MayWait() || response.IsLockTimeout) {
-		return
-	}
-	if s == nil {
-		if !isRefusal || !request.IsRateLimited() {
-			return
+func (s *suppression) hasEnded(now time.Time) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.isIdle(now) && !now.Before(s.sustainedUntil)
+}
+
+// isIdle reports whether every request passes. It requires s.mutex.
+func (s *suppression) isIdle(now time.Time) bool { return len(s.waiters) == 0 && !now.Before(s.until) }
+
+// recordResponse takes the final response to a request that was sent at sentAt. After a refusal that counts, it returns the suppression.
+func (b *backpressure) recordResponse(request *wire.Request, response *wire.Response, sentAt time.Time, getNow func() time.Time) *suppression {
+	s := b.findSuppression(request)
+	if response.Code != wire.Code_CODE_OVERLOADED {
+		if s != nil {
+			s.recordAnswer(getNow())
 		}
-		s = &suppression{shard: request.ShardId, tenant: request.TenantId, passedAt: getNow()}
+		return nil
+	}
+	// Waiting polls have limits of their own, and a watch backs off by itself.
+	if request.MayWait() || response.IsLockTimeout || !request.IsRateLimited() {
+		return nil
+	}
+	now := getNow()
+	if s == nil {
+		s = b.updateSlot(request, true, now)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !isRefusal {
-		s.credit += answerCredit
-		return
+	if !now.Before(s.until) {
+		s.credit = 0
 	}
-	now := getNow()
 	s.until = now.Add(min(max(suppressionRoundTrips*now.Sub(sentAt), minSuppressionPeriod), maxSuppressionPeriod))
-	s.message = strings.Clone(response.Message)
-	b.getSlot(request).Store(s)
+	if s.isShed = response.IsShed; s.message != response.Message {
+		s.message = strings.Clone(response.Message)
+	}
+	return s
 }
 
-// check returns a refusal if request should not be sent, and nil otherwise. A large write always passes,
-// because a node refuses it unread, and the writes of a batch should queue there together.
-func (b *backpressure) check(request *wire.Request, now time.Time) *wire.Response {
-	s := b.findSuppression(request)
-	if s == nil || len(request.Value) > batchwire.MaxBatchBytes {
-		return nil
+// recordAnswer doubles the requests in each round trip once the refusals have ended.
+func (s *suppression) recordAnswer(now time.Time) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.answeredAt = now; now.Before(s.until) {
+		s.addCredit(answerCredit, now)
+	} else {
+		s.addCredit(2*requestCredit, now)
 	}
+}
+
+// isLargeWrite is true for a request that is never suppressed, because a node refuses it unread, and the writes of a batch should queue there together.
+func isLargeWrite(request *wire.Request) bool { return len(request.Value) > batchwire.MaxBatchBytes }
+
+// check returns the suppression at which request must wait for a turn, or nil. Without waiters, one request passes in each minSuppressionPeriod.
+func (b *backpressure) check(request *wire.Request, now time.Time) *suppression {
+	s := b.findSuppression(request)
+	switch {
+	case s == nil || isLargeWrite(request):
+	case !s.tryPass(now):
+		return s
+	case s.hasEnded(now):
+		b.updateSlot(request, false, now)
+	}
+	return nil
+}
+
+func (s *suppression) tryPass(now time.Time) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	switch {
-	case !now.Before(s.until):
-		b.getSlot(request).CompareAndSwap(s, nil)
+	case s.isIdle(now):
 	case s.credit >= requestCredit:
 		s.credit -= requestCredit
-	case now.Sub(s.passedAt) < minSuppressionPeriod:
-		return &wire.Response{Code: wire.Code_CODE_OVERLOADED, Message: s.message}
+	case len(s.waiters) > 0 || now.Sub(s.passedAt) < minSuppressionPeriod:
+		return false
 	}
 	s.passedAt = now
-	return nil
+	return true
+}
+
+// repeatRefusal returns the response to a request that has had no turn.
+func (s *suppression) repeatRefusal() *wire.Response {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return &wire.Response{Code: wire.Code_CODE_OVERLOADED, Message: s.message}
 }

@@ -16,7 +16,7 @@ func TestBackpressureCoversOneShardAndTenantForOnePeriod(t *testing.T) {
 	now, refused := time.Unix(100, 0), &wire.Request{ShardId: 2, TenantId: 7}
 	require.Nil(t, b.check(refused, now))
 	b.recordResponse(refused, testRefusal, now, func() time.Time { return now })
-	require.EqualError(t, b.check(refused, now.Add(minSuppressionPeriod-1)).Err(), "overloaded: cause")
+	require.EqualError(t, b.check(refused, now.Add(minSuppressionPeriod-1)).repeatRefusal().Err(), "overloaded: cause")
 	require.Nil(t, b.check(&wire.Request{ShardId: 3, TenantId: 7}, now))
 	require.Nil(t, b.check(&wire.Request{ShardId: 2, TenantId: 7 + uint64(len(b.slots))}, now))
 	require.Nil(t, b.check(&wire.Request{ShardId: 2, TenantId: 7, Operation: wire.Operation_OPERATION_READ_TIMESTAMP}, now))

@@ -37,7 +37,7 @@ func CallAll(ctx context.Context, runtime task.Runtime, caller Caller, gets []Ad
 }
 
 // GetAll is Do for concurrent gets. It passes each result to finish, possibly concurrently, and returns after the last.
-// Only a get without a known leader, or with a second attempt, takes a task.
+// Only a get without a known leader, after a recent refusal, or with a second attempt takes a task.
 func (r *Router) GetAll(ctx context.Context, requests []*wire.Request, finish func(index int, response *wire.Response)) {
 	deliveries, tasks := make([]leaderDelivery, len(requests)), task.NewGroup(r.runtime)
 	defer tasks.Wait()
@@ -59,7 +59,8 @@ func (r *Router) GetAll(ctx context.Context, requests []*wire.Request, finish fu
 	for index, request := range requests {
 		d := &deliveries[index]
 		*d = r.startLeaderDelivery(ctx, request, classReadOnly)
-		if r.FindLeader(keyspace.TenantID(request.TenantId), request.Key) == 0 {
+		route := r.cache.findRoute(keyspace.TenantID(request.TenantId), request.Key)
+		if request.ShardId = route.GetShard().GetShardId(); route.GetLeaderNodeId() == 0 || r.backpressure.findSuppression(request) != nil {
 			continueDelivery(index, nil)
 		} else if result := d.selectNode(ctx); result != nil {
 			continueDelivery(index, result)

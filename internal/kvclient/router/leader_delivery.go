@@ -1,7 +1,9 @@
 package router
 
 import (
+	"cmp"
 	"context"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -14,6 +16,10 @@ type leaderDelivery struct {
 	// route and node are those of the current attempt.
 	route *wire.Route
 	node  keyspace.NodeID
+	// suppressedAt is when the request was first refused or suppressed, or zero.
+	suppressedAt time.Time
+	// refusedBy must give the request a turn before its next attempt. turn has given one, and has had no response to it. Both may be nil.
+	refusedBy, turn *suppression
 }
 
 func (r *Router) startLeaderDelivery(ctx context.Context, request *wire.Request, class retryClass) leaderDelivery {
@@ -31,6 +37,7 @@ func (d *leaderDelivery) restartSearch() {
 }
 
 func (d *leaderDelivery) close() {
+	d.returnTurn()
 	d.search.close()
 	d.delivery.close()
 }
@@ -57,8 +64,11 @@ func (d *leaderDelivery) selectNode(ctx context.Context) *wire.Response {
 			continue
 		}
 		request.ShardId = route.Shard.ShardId
-		if refusal := r.backpressure.check(request, d.now); refusal != nil {
-			if d.evaluateResponse(refusal) {
+		if s := d.findSuppression(); s != nil {
+			if d.awaitTurn(ctx, s) {
+				continue
+			}
+			if refusal := s.repeatRefusal(); d.evaluateResponse(refusal) {
 				return d.conclude(refusal)
 			}
 			d.backOff(ctx)
@@ -76,13 +86,55 @@ func (d *leaderDelivery) selectNode(ctx context.Context) *wire.Response {
 	return d.conclude(d.describeFailure(ctx))
 }
 
+// findSuppression returns the suppression at which the request must wait before its next attempt, or nil.
+func (d *leaderDelivery) findSuppression() *suppression {
+	if d.turn != nil && d.turn.shard == d.request.ShardId {
+		return nil
+	}
+	d.returnTurn()
+	if s := d.refusedBy; s != nil {
+		if d.refusedBy = nil; s.shard == d.request.ShardId {
+			return s
+		}
+	}
+	return d.router.backpressure.check(d.request, d.now)
+}
+
+// awaitTurn waits for at most half of the time that was left at the first refusal. It does not keep memory that other requests need.
+func (d *leaderDelivery) awaitTurn(ctx context.Context, s *suppression) (isGranted bool) {
+	d.suppressedAt = cmp.Or(d.suppressedAt, d.now)
+	if d.isUnresolved && d.class != classReadOnly { // It continues until its deadline.
+		d.suppressedAt = d.now
+	} else if isMemoryNeeded := getShortageCheck(ctx); isMemoryNeeded != nil && isMemoryNeeded() {
+		return false
+	}
+	if isGranted = s.awaitTurn(ctx, d.router.runtime, d.suppressedAt, d.deadline.Sub(d.suppressedAt)/2); isGranted {
+		d.turn = s
+	}
+	return isGranted
+}
+
+// returnTurn passes on a turn that will earn no credit, because its request has ended without a response or belongs to another shard.
+func (d *leaderDelivery) returnTurn() {
+	if d.turn != nil {
+		d.turn.recordAnswer(d.router.runtime.Now())
+		d.turn = nil
+	}
+}
+
 // finishAttempt takes what delivery.attempt returns. It returns the result, or nil if another attempt follows.
 func (d *leaderDelivery) finishAttempt(response *wire.Response, isFinal bool) *wire.Response {
 	r, request := d.router, d.request
 	isRelayed := request.RelayToNodeId != 0
 	request.RelayToNodeId = 0
 	if isFinal {
-		r.backpressure.recordResponse(request, response, d.now, r.runtime.Now)
+		refusedBy := r.backpressure.recordResponse(request, response, d.now, r.runtime.Now)
+		if d.turn = nil; refusedBy != nil && response.IsShed && !isLargeWrite(request) {
+			d.refusedBy, d.refusal = refusedBy, response
+			d.restartSearch()
+			return nil
+		}
+		d.suppressedAt = time.Time{}
 		if isRelayed { // The response does not show whether the unreachable node still leads.
 			r.refresher.start(makeShardLookup(request, d.route), minRefreshInterval)
 		} else if uint64(d.node) != d.route.LeaderNodeId && isLeaderResponse(request, response) {

@@ -37,9 +37,15 @@ func WithShortageCheck(ctx context.Context, isMemoryNeeded func() bool) context.
 	return context.WithValue(ctx, shortageCheckKey{}, isMemoryNeeded)
 }
 
+// getShortageCheck returns the function of WithShortageCheck, or nil.
+func getShortageCheck(ctx context.Context) func() bool {
+	isMemoryNeeded, _ := ctx.Value(shortageCheckKey{}).(func() bool)
+	return isMemoryNeeded
+}
+
 // yieldsMemory follows a round of attempts in which no replica has served the request.
 func (d *delivery) yieldsMemory(ctx context.Context) bool {
-	isMemoryNeeded, _ := ctx.Value(shortageCheckKey{}).(func() bool)
+	isMemoryNeeded := getShortageCheck(ctx)
 	return isMemoryNeeded != nil && d.router.shardOutages.recordFailure(d.request.ShardId, d.now, shardOutageResetTimeout) >= shardOutageDelay &&
 		!d.isUnresolved && isMemoryNeeded()
 }

@@ -80,8 +80,10 @@ func (n *Node) startTask(current *incarnation, kind taskKind, request *wire.Requ
 		respond(response.WithID(request.Id))
 	}
 	if n.taskCounts[kind].Add(1) > maxTaskCounts[kind] {
-		finish(wire.Refusef(wire.Code_CODE_OVERLOADED,
-			"the node at %s is at its limit of %d concurrent %s requests", n.config.Address, maxTaskCounts[kind], request.Operation))
+		refusal := wire.Refusef(wire.Code_CODE_OVERLOADED,
+			"the node at %s is at its limit of %d concurrent %s requests", n.config.Address, maxTaskCounts[kind], request.Operation)
+		refusal.IsShed = true
+		finish(refusal)
 	} else if current == nil || !current.tasks.group.Go(func() { finish(handle(current, request)) }) {
 		finish(wire.ErrorResponse(n.describeUnavailable()))
 	}

@@ -71,13 +71,30 @@ func (s *Store) admitCall(call *shard.Call, reading hlc.Reading, respond func(*w
 		if verdict := s.scheduler.Admit(call, request, reading.Monotonic, call.Deadline); verdict != admission.Refused {
 			return verdict == admission.Started, nil
 		}
+		if refusal = s.redirectShedRequest(request); refusal != nil {
+			return false, refusal
+		}
 		s.rateLimiter.refundBatch(request)
-		refusal = &wire.Response{Code: wire.Code_CODE_OVERLOADED, Message: "the shard's node has more requests in progress than it can serve; retry with backoff"}
+		refusal = &wire.Response{
+			Code: wire.Code_CODE_OVERLOADED, Message: "the shard's node has more requests in progress than it can serve; retry with backoff", IsShed: true,
+		}
 	}
 	if s.lacksVerifiedMajority(request, reading) { // The requests that wait for the clocks fill the queue.
 		return false, wire.Refusef(wire.Code_CODE_CLOCK_SKEW, "most live voters of shard %d have a clock that the cluster has not verified", request.ShardId)
 	}
 	return false, refusal
+}
+
+// redirectShedRequest returns a redirect if only another node can serve request, as after an overloaded node has given its shard away.
+func (s *Store) redirectShedRequest(request *wire.Request) *wire.Response {
+	replica := s.registry.get(keyspace.ShardID(request.ShardId))
+	if replica == nil {
+		return &wire.Response{Code: wire.Code_CODE_REDIRECT}
+	}
+	if status := replica.Status(); status.Leader != 0 && status.Leader != s.config.Node && !request.AllowFollower && request.IsRateLimited() {
+		return &wire.Response{Code: wire.Code_CODE_REDIRECT, Route: status.Route()}
+	}
+	return nil
 }
 
 func (s *Store) recordResponse(request *wire.Request, response *wire.Response, latency time.Duration) {

@@ -52,6 +52,8 @@ type connection struct {
 	watchdogSignal chan struct{}
 	// hasReceived is set by a completed dial or any bytes from the node, and cleared by each watchdog tick.
 	hasReceived atomic.Bool
+	// isDelivering is set while the reader handles a frame, and so cannot see further bytes.
+	isDelivering atomic.Bool
 	// isInDemand is set by a call that failed fast, and cleared by run.
 	isInDemand atomic.Bool
 	silences   silenceHistory

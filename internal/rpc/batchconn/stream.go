@@ -118,12 +118,15 @@ func (c *connection) setStream(stream *framing.Stream) {
 
 func (c *connection) receiveBatches(stream *framing.Stream) (err error) {
 	batch, partial := &wire.ResponseBatch{}, partialResponses{}
+	defer c.isDelivering.Store(false)
 	var frame []byte
 	var buffer []*call
 	for {
+		c.isDelivering.Store(false)
 		if frame, err = stream.ReadFrame(frame); err != nil {
 			return err
 		}
+		c.isDelivering.Store(true)
 		if err = partial.decodeFrame(frame, batch); err != nil {
 			return fmt.Errorf("decode a batch of responses: %w", err)
 		}

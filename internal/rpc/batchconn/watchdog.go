@@ -3,6 +3,7 @@ package batchconn
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/kvclient/router"
@@ -66,8 +67,11 @@ func (c *connection) runWatchdog(ctx context.Context) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		silentTicks++
-		if c.hasReceived.Swap(false) {
+		// A timer's goroutine overtakes the runnable ones, among which the reader may be waiting with a response.
+		if silentTicks++; silentTicks > pingTicks {
+			runtime.Gosched()
+		}
+		if c.hasReceived.Swap(false) || c.isDelivering.Load() {
 			c.silences.record(silentTicks - 1)
 			silentTicks = 0
 		}
