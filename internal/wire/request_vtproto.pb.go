@@ -405,6 +405,7 @@ func (m *Response) CloneVT() *Response {
 	r.IsRepeated = m.IsRepeated
 	r.HasWriteLocks = m.HasWriteLocks
 	r.IsLockTimeout = m.IsLockTimeout
+	r.IsShed = m.IsShed
 	r.Slow = m.Slow.CloneVT()
 	if rhs := m.Value; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -1849,6 +1850,18 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe2
 	}
+	if m.IsShed {
+		i--
+		if m.IsShed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.IsLockTimeout {
 		i--
 		if m.IsLockTimeout {
@@ -3056,6 +3069,9 @@ func (m *Response) SizeVT() (n int) {
 		n += 3
 	}
 	if m.IsLockTimeout {
+		n += 3
+	}
+	if m.IsShed {
 		n += 3
 	}
 	if m.Slow != nil {
@@ -6709,6 +6725,26 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsLockTimeout = bool(v != 0)
+		case 503:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsShed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsShed = bool(v != 0)
 		case 700:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Slow", wireType)
@@ -11056,6 +11092,26 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsLockTimeout = bool(v != 0)
+		case 503:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsShed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsShed = bool(v != 0)
 		case 700:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Slow", wireType)
