@@ -18,9 +18,9 @@ type messageBudget struct {
 	deferredShards map[keyspace.ShardID]bool
 }
 
-// beginCycle returns the deferred messages, which the caller passes to admit before any newer one. Only a write round takes entries.
-func (b *messageBudget) beginCycle(isWriteRound bool) (deferred []envelope) {
-	if b.freeBytes = 0; isWriteRound {
+// beginCycle returns the deferred messages, which the caller passes to admit before any newer one. A cycle calls it with takesEntries at most once.
+func (b *messageBudget) beginCycle(takesEntries bool) (deferred []envelope) {
+	if b.freeBytes = 0; takesEntries {
 		deferred, b.deferred, b.freeBytes = b.deferred, nil, maxCycleEntryBytes
 		clear(b.deferredShards)
 	}

@@ -15,6 +15,9 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
+// writesPerFrame writes or appends take about as much CPU time as sending one frame.
+const writesPerFrame = 2
+
 // input is one item of a worker's inbox. Exactly one of calls, envelopes and action is set.
 type input struct {
 	calls     []*shard.Call
@@ -46,8 +49,8 @@ type worker struct {
 	// The remaining fields belong to the cycle.
 	roundNumber uint64
 	isInRound   bool
-	// Unless isWriteRound is set, writes join deferredWrites, and messages defers the appends.
-	isWriteRound   bool
+	// Unless takesWrites is set, writes join deferredWrites, and messages defers the appends.
+	takesWrites    bool
 	deferredWrites []*shard.Call
 	slots          map[keyspace.ShardID]*slot
 	// ordered holds the same slots, in order of creation.
@@ -130,10 +133,11 @@ func (w *worker) activate(slot *slot) {
 }
 
 func (w *worker) runCycle() {
-	w.isInRound, w.isWriteRound = false, true
+	isWriteRound := true
+	w.isInRound = false
 	if batcher := w.store.config.Batcher; batcher != nil && !w.messages.isExhausted() {
 		previousNumber := w.roundNumber
-		w.roundNumber, w.isWriteRound = batcher.WaitForRound(previousNumber)
+		w.roundNumber, isWriteRound = batcher.WaitForRound(previousNumber)
 		w.isInRound = w.roundNumber != previousNumber
 	}
 	isStopping := w.store.ctx.Err() != nil
@@ -148,14 +152,7 @@ func (w *worker) runCycle() {
 		w.closeReplicas(inbox)
 		return
 	}
-	w.dispatch(input{envelopes: w.messages.beginCycle(w.isWriteRound)})
-	if w.isWriteRound {
-		w.dispatch(input{calls: w.deferredWrites})
-		w.deferredWrites = slices.Delete(w.deferredWrites, 0, len(w.deferredWrites))
-	}
-	for _, item := range inbox {
-		w.dispatch(item)
-	}
+	w.dispatchInbox(inbox, isWriteRound)
 	if w.messages.hasDeferred() || len(w.deferredWrites) > 0 {
 		w.trigger.Fire()
 	}
@@ -192,6 +189,31 @@ func (w *worker) runCycle() {
 	}
 }
 
+// dispatchInbox takes a round's writes last. If they take longer than a frame to each peer, the probes and their answers do not wait for them.
+// See journal/decisions/reads-before-writes.md.
+func (w *worker) dispatchInbox(inbox []input, isWriteRound bool) {
+	w.beginPhase(isWriteRound && !w.isInRound)
+	for _, item := range inbox {
+		w.dispatch(item)
+	}
+	if isWriteRound && w.isInRound {
+		if len(w.deferredWrites)+len(w.messages.deferred) >= writesPerFrame*len(w.outbox.peers) {
+			w.sendFrames()
+		}
+		w.beginPhase(true)
+	}
+}
+
+// beginPhase dispatches the deferred writes and messages if takesWrites is set.
+func (w *worker) beginPhase(takesWrites bool) {
+	w.takesWrites = takesWrites
+	w.dispatch(input{envelopes: w.messages.beginCycle(takesWrites)})
+	if takesWrites {
+		w.dispatch(input{calls: w.deferredWrites})
+		w.deferredWrites = slices.Delete(w.deferredWrites, 0, len(w.deferredWrites))
+	}
+}
+
 func (w *worker) sendFrames() {
 	w.prober.sendProbes(&w.outbox, w.conditions.Now.Monotonic)
 	w.outbox.flush(w.store, w.conditions.Now.Monotonic, w.mayWaitForTurn)
@@ -213,7 +235,7 @@ func (w *worker) dispatch(item input) {
 		w.store.inboxEntryBytes.Add(-item.entryBytes)
 	}
 	for _, call := range item.calls {
-		if !w.isWriteRound && call.Request.IsWrite() {
+		if !w.takesWrites && call.Request.IsWrite() {
 			w.deferredWrites = append(w.deferredWrites, call)
 		} else if slot := w.slots[keyspace.ShardID(call.Request.ShardId)]; slot != nil && slot.replica != nil {
 			if call.Request.IsWrite() {
