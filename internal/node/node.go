@@ -205,8 +205,9 @@ func (p *process) submitRequests(requests []*wire.Request, respond func(*wire.Re
 	p.node.Submit(requests, respond)
 }
 
-func (p *process) scheduleReads(stream *framing.Stream) {
+func (p *process) scheduleStream(stream *framing.Stream) {
 	stream.SetReadSchedule(p.batcher.NewReader())
+	stream.SetWriteSchedule(p.batcher.TakeWrite)
 }
 
 func (p *process) getClusterID() string { return p.node.ClusterID() }
@@ -222,7 +223,7 @@ func (p *process) openNetwork(config core.NetworkConfig) core.Network {
 		Dialer:         p.dialer,
 		DialOptions:    p.dialOptions,
 		Handler:        config.Handler,
-		OnStream:       p.scheduleReads,
+		OnStream:       p.scheduleStream,
 		Logger:         config.Logger,
 	})
 	p.transport.Store(opened)

@@ -127,7 +127,7 @@ func (p *process) acceptClientStream(ctx context.Context) (framing.Handler, erro
 	}
 	serveStream := batchserver.NewCountingHandler(submit, p.account, principal.GetMemoryOwner(), p.streamCounters[source])
 	return func(stream *framing.Stream) error {
-		p.scheduleReads(stream)
+		p.scheduleStream(stream)
 		// The stream answers pings during a stall, so only its end makes the client repeat the held requests on other nodes.
 		go func() {
 			if waitForNewStall(stream.Context(), p.node.GetLatestStall) {

@@ -36,6 +36,9 @@ type Batcher struct {
 	mutex sync.Mutex
 	// next is not nil exactly while runRounds runs. reading is the round whose readers have not all finished, or nil.
 	next, reading *round
+	// collectorCount is the number of calls of CollectWrites that are in their function. writes is empty while no rounds run.
+	collectorCount int
+	writes         takenWrites
 }
 
 type round struct {
@@ -97,8 +100,10 @@ func (b *Batcher) setInterval(interval time.Duration) {
 }
 
 func (b *Batcher) runRounds() {
-	for hasNext := true; hasNext; hasNext = b.startRound() {
+	for hasNext := true; hasNext; {
 		b.timer.sleep(time.Duration(b.interval.Load()))
+		hasNext = b.startRound()
+		b.runWrites() // Their collector is slow, or blocked.
 	}
 }
 

@@ -22,6 +22,7 @@ const (
 type Batcher interface {
 	SetLoad(requestRate, writeRate float64, commitLatency time.Duration)
 	WaitForRound(previousNumber uint64) (roundNumber uint64, isWriteRound bool)
+	CollectWrites(produce func())
 }
 
 // writeLoad measures the inputs of the batching rule.

@@ -189,18 +189,26 @@ func (w *worker) runCycle() {
 	}
 }
 
-// dispatchInbox takes a round's writes last. If they take longer than a frame to each peer, the probes and their answers do not wait for them.
-// See journal/decisions/reads-before-writes.md.
+// dispatchInbox takes a round's writes last, so that the responses to the confirmed reads do not wait for them. Neither do the probes and
+// their answers, if the writes take longer than a frame to each peer. See journal/decisions/reads-before-writes.md.
 func (w *worker) dispatchInbox(inbox []input, isWriteRound bool) {
-	w.beginPhase(isWriteRound && !w.isInRound)
-	for _, item := range inbox {
-		w.dispatch(item)
+	w.beginPhase(!w.isInRound && isWriteRound)
+	if !w.isInRound {
+		w.dispatchAll(inbox)
+		return
 	}
-	if isWriteRound && w.isInRound {
+	w.store.config.Batcher.CollectWrites(func() { w.dispatchAll(inbox) })
+	if isWriteRound {
 		if len(w.deferredWrites)+len(w.messages.deferred) >= writesPerFrame*len(w.outbox.peers) {
 			w.sendFrames()
 		}
 		w.beginPhase(true)
+	}
+}
+
+func (w *worker) dispatchAll(inbox []input) {
+	for _, item := range inbox {
+		w.dispatch(item)
 	}
 }
 

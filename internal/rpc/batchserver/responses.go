@@ -46,10 +46,14 @@ func (s *serverStream) finishRequest(batch *activeBatch, response *wire.Response
 	}
 	isLast := s.activeCount == 0
 	s.mutex.Unlock()
-	if isFirst && isLast && !isPage { // No other response can join it.
-		s.writer.WriteNow()
-	} else if isFirst {
+	switch {
+	case !isFirst:
+	case isPage:
 		s.writer.ScheduleWrite()
+	case isLast: // No other response can join it.
+		s.writer.WriteNow()
+	default:
+		s.writer.OfferWrite()
 	}
 }
 

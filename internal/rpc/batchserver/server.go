@@ -88,6 +88,7 @@ func newHandler(submit batchwire.SubmitFunction, account *admission.Account, own
 type streamWriter interface {
 	GetReceivedBytes() int64
 	ScheduleWrite()
+	OfferWrite()
 	WriteNow()
 	Close()
 	Context() context.Context

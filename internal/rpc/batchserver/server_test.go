@@ -70,6 +70,8 @@ type closedWriter struct{ streamWriter }
 
 func (closedWriter) ScheduleWrite() {}
 
+func (closedWriter) OfferWrite() {}
+
 func (closedWriter) WriteNow() {}
 
 func (closedWriter) Context() context.Context { return canceledContext }

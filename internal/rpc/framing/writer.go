@@ -22,6 +22,8 @@ var writeBuffers = sync.Pool{New: func() any { return new([]byte) }}
 type writer struct {
 	// signal has capacity 1.
 	signal chan struct{}
+	// offerWrite is nil without a write schedule.
+	offerWrite func() (isTaken bool)
 
 	// mutex is held while writing. The socket has unsent bytes only while the goroutine holds mutex or has been woken.
 	mutex sync.Mutex
@@ -50,6 +52,19 @@ func (s *Stream) ScheduleWrite() {
 	select {
 	case s.writer.signal <- struct{}{}:
 	default:
+	}
+}
+
+// SetWriteSchedule must precede StartWriter. If takeWrite returns true, a goroutine that is running anyway must soon call write.
+func (s *Stream) SetWriteSchedule(takeWrite func(write func()) bool) {
+	write := s.WriteNow
+	s.writer.offerWrite = func() bool { return takeWrite(write) }
+}
+
+// OfferWrite is ScheduleWrite for a short message, whose write the schedule may take.
+func (s *Stream) OfferWrite() {
+	if s.writer.offerWrite == nil || !s.writer.offerWrite() {
+		s.ScheduleWrite()
 	}
 }
 

@@ -25,6 +25,8 @@ func (i *instance) newBatcher() store.Batcher {
 
 func (roundBatcher) SetLoad(float64, float64, time.Duration) {}
 
+func (roundBatcher) CollectWrites(produce func()) { produce() }
+
 func (b roundBatcher) WaitForRound(previousNumber uint64) (roundNumber uint64, isWriteRound bool) {
 	now := b.instance.clock.Read().Monotonic
 	if roundNumber = uint64(now / b.interval); roundNumber <= previousNumber {
