@@ -147,7 +147,11 @@ func (r *snapshotReceiver) writeSnapshot(plan installation, t *transfer) error {
 	if err := s.addOrphanedSpans(plan.kept); err != nil {
 		return err
 	}
-	if err := t.staged.Install(plan.span); err != nil {
+	flush := s.config.Engine.Flush
+	if t.staged.IsBatched() {
+		flush = func() error { return r.flushBatch(t) }
+	}
+	if err := t.staged.InstallWithFlush(plan.span, flush); err != nil {
 		return err
 	}
 	if err := s.trimOrphanedSpans(span); err != nil {

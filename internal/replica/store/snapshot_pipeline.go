@@ -93,9 +93,9 @@ func (p *partPipeline) runCall(call *partCall) {
 	call.finished.Set()
 }
 
-// waitForAnswers returns once partCount parts have succeeded, or one has failed.
-func (p *partPipeline) waitForAnswers(partCount uint64) error {
-	for p.answeredCount < partCount {
+// waitForCalls returns once all parts but the last remainingCount have succeeded, or one has failed.
+func (p *partPipeline) waitForCalls(remainingCount int) error {
+	for len(p.calls) > remainingCount {
 		if err := p.finishOldestCall(); err != nil {
 			return err
 		}

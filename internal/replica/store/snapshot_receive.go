@@ -40,6 +40,8 @@ type transfer struct {
 	isBusy        bool
 	nextPartIndex uint64
 	usedAt        time.Duration
+	// isBatched is that of staged after the last part. isCommitted is set once the engine has that batch, and only its flush remains.
+	isBatched, isCommitted bool
 	// earlyParts holds a signal for each part that waits for the previous one. The first is that of the part after nextPartIndex.
 	earlyParts []task.Signal
 	// deferred is the newest leader whose own snapshot had to wait for this one. Its term is 0 if there is none.
@@ -57,6 +59,7 @@ type snapshotOrigin struct {
 // snapshotReceiver holds the transfers in progress.
 type snapshotReceiver struct {
 	store     *Store
+	flusher   *snapshotFlusher
 	mutex     sync.Mutex
 	transfers []*transfer
 	expired   []expiredTransfer
@@ -99,13 +102,15 @@ func (s *Store) HandleCall(ctx context.Context, from keyspace.NodeID, payload []
 	if (err != nil && !isDeferred) || !s.config.VersionGate.IsActive(clusterversion.Guarded) {
 		return nil, err
 	}
-	return wire.Marshal(&wire.SnapshotAnswer{IsDeferred: isDeferred, WindowBytes: s.receiver.computeWindow()}), nil
+	answer := s.receiver.makeAnswer(part.TransferId)
+	answer.IsDeferred = isDeferred
+	return wire.Marshal(answer), nil
 }
 
 func (r *snapshotReceiver) receivePart(from keyspace.NodeID, boot lease.BootID, part *wire.SnapshotPart) (err error) {
 	s := r.store
 	if part.Header != nil {
-		r.waitForCompactions(s.config.Engine.IsNearWriteStall)
+		s.waitForEngine(s.config.Engine.IsNearWriteStall)
 		sender := snapshotOrigin{node: from, boot: boot, replica: keyspace.ReplicaID(part.Header.FromReplicaId), term: part.Header.Term}
 		return r.beginTransfer(sender, part.TransferId, part.Header.CloneVT())
 	}
@@ -120,7 +125,11 @@ func (r *snapshotReceiver) receivePart(from keyspace.NodeID, boot lease.BootID, 
 		if err := t.staged.Finish(); err != nil {
 			return err
 		}
-		r.waitForCompactions(func() bool { return s.DelaysWrites() && s.scheduler.CountRequests() > 0 })
+		if t.staged.IsBatched() {
+			s.waitForEngine(s.config.Engine.IsFlushBehind)
+		} else {
+			s.waitForEngine(s.delaysRequests)
+		}
 		return r.installSnapshot(t)
 	}
 	if delay := r.scheduleChunk(s.config.Clock.Read().Monotonic, s.counters.requests.Load(), len(s.workers)); delay > 0 {
@@ -134,16 +143,6 @@ func (r *snapshotReceiver) receivePart(from keyspace.NodeID, boot lease.BootID, 
 		return fmt.Errorf("node %d cannot stage shard %d: %w", s.config.Node, t.header.State.Shard.ShardId, diskspace.ErrNoSpace)
 	}
 	return nil
-}
-
-// waitForCompactions delays a transfer while isBehind, because each installation deepens level 0, however small its shard is.
-func (r *snapshotReceiver) waitForCompactions(isBehind func() bool) {
-	s := r.store
-	for deadline := s.ReadMonotonic() + maxCompactionWait; isBehind() && s.ReadMonotonic() < deadline; {
-		if s.config.Runtime.Sleep(s.ctx, snapshotRetryDelay) != nil {
-			return
-		}
-	}
 }
 
 func (r *snapshotReceiver) beginTransfer(sender snapshotOrigin, id uint64, header *wire.SnapshotHeader) error {

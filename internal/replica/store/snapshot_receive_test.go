@@ -8,6 +8,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/storage/mvcc"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -60,6 +62,9 @@ func TestInstallationWaitsForCompactionsOnlyBesideRequests(t *testing.T) {
 		engine := f.config.Engine
 		shards, err := engine.LoadShards()
 		require.NoError(f, err)
+		batch := engine.NewBatch() // A smaller shard would not be ingested.
+		batch.PutVersion(testShard, 1, []byte("key"), mvcc.Version{Timestamp: 1, Value: make([]byte, 64<<10)}, keyspace.RequestID{})
+		require.NoError(f, batch.Commit())
 		measureDelay := func() time.Duration {
 			engine.SamplePendingWork()
 			export, err := engine.NewExport(testShard)
@@ -86,5 +91,28 @@ func TestInstallationWaitsForCompactionsOnlyBesideRequests(t *testing.T) {
 		require.Equal(f, maxCompactionWait, measureDelay())
 		f.store.scheduler.Finish(request, &wire.Response{}, f.Read().Monotonic, 0)
 		require.Zero(f, measureDelay(), "without requests, delayed writes cost nothing")
+	})
+}
+
+func TestSmallSnapshotIsAcknowledgedOnlyAfterASpacedFlush(t *testing.T) {
+	runWithStore(t, func(f *storeFixture) {
+		for index, delay := range []time.Duration{0, minFlushInterval, 4 * minFlushInterval, 16 * minFlushInterval, maxFlushInterval, maxFlushInterval} {
+			parts, startedAt := f.exportParts(), time.Now()
+			state := parts[0].Header.State
+			state.AppliedIndex += 10
+			for _, part := range parts[:2] {
+				require.NoError(f, <-f.startPart(part))
+			}
+			result := f.startPart(parts[2])
+			if index > 0 {
+				require.Empty(f, result, "the snapshot has not waited for its flush")
+				require.Nil(f, f.store.registry.get(testShard), "the replica has opened before its state is durable")
+				require.Zero(f, f.store.receiver.countStaging())
+			}
+			f.runUnlocked(func() { require.NoError(f, <-result) })
+			require.Equal(f, delay, time.Since(startedAt))
+			require.Equal(f, state.AppliedIndex, f.getLastIndex())
+		}
+		require.Zero(f, f.config.Engine.Metrics().Ingest.Count)
 	})
 }

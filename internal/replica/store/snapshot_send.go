@@ -38,17 +38,29 @@ type snapshotJob struct {
 	leaderTerm uint64
 	// isRequested is set if the receiver has asked for a snapshot although the log could serve it.
 	isNeededForQuorum, isRequested bool
+	// hasLeftQueue belongs to the job's task.
+	hasLeftQueue bool
 	// isObsolete is the result of the worker's last check.
 	isObsolete atomic.Bool
 }
 
-func (d *snapshotSender) startSnapshot(job *snapshotJob) {
-	if next := d.queue.add(job); next != nil {
+func (d *snapshotSender) startSnapshot(job *snapshotJob) { d.startJob(d.queue.add(job)) }
+
+// startJob takes a result of the queue, which may be nil.
+func (d *snapshotSender) startJob(job *snapshotJob) {
+	if job != nil {
 		d.store.tasks.Go(func() {
-			for ; next != nil; next = d.queue.finish(next) {
-				d.runJob(next)
-			}
+			d.runJob(job)
+			d.leaveQueue(job)
 		})
+	}
+}
+
+// leaveQueue lets another job start in place of job. A second call does nothing.
+func (d *snapshotSender) leaveQueue(job *snapshotJob) {
+	if !job.hasLeftQueue {
+		job.hasLeftQueue = true
+		d.startJob(d.queue.finish(job))
 	}
 }
 
@@ -108,11 +120,27 @@ func (w *worker) recordSnapshotProgress(job *snapshotJob, hasChunk bool) error {
 	return nil
 }
 
-// sendSnapshot streams the shard from one engine view.
-func (d *snapshotSender) sendSnapshot(job *snapshotJob) (err error) {
+// sendSnapshot returns once the receiver has installed the snapshot.
+func (d *snapshotSender) sendSnapshot(job *snapshotJob) error {
 	if err := d.beginJob(job); err != nil {
 		return err
 	}
+	pipeline := newPartPipeline(d.store, job.to.Node())
+	defer pipeline.close()
+	if err := d.exportShard(job, pipeline); err != nil {
+		return err
+	}
+	if err := pipeline.waitForCalls(1); err != nil {
+		return err
+	}
+	if d.postProgress(job, true); pipeline.answer.IsBatched {
+		d.leaveQueue(job)
+	}
+	return pipeline.waitForCalls(0)
+}
+
+// exportShard starts the calls of all parts, which are from one engine view.
+func (d *snapshotSender) exportShard(job *snapshotJob, pipeline *partPipeline) (err error) {
 	s, from, to, status := d.store, job.from, job.to, job.from.Status()
 	export, err := s.config.Engine.NewExport(status.Descriptor.ID())
 	if err != nil {
@@ -137,14 +165,12 @@ func (d *snapshotSender) sendSnapshot(job *snapshotJob) (err error) {
 	if status.IsLeader && state.AppliedTerm == status.Term {
 		part.Header.Term = status.Term
 	}
-	return d.sendParts(job, export, part)
+	return d.sendParts(job, pipeline, export, part)
 }
 
 // sendParts reads the next chunk of export while the earlier ones are in flight.
-func (d *snapshotSender) sendParts(job *snapshotJob, export *mvcc.Export, header *wire.SnapshotPart) error {
-	pipeline := newPartPipeline(d.store, job.to.Node())
-	defer pipeline.close()
-	if err := errors.Join(pipeline.sendPart(header), pipeline.waitForAnswers(1)); err != nil {
+func (d *snapshotSender) sendParts(job *snapshotJob, pipeline *partPipeline, export *mvcc.Export, header *wire.SnapshotPart) error {
+	if err := errors.Join(pipeline.sendPart(header), pipeline.waitForCalls(0)); err != nil {
 		return err
 	}
 	for index := uint64(1); d.isUseful(job); index++ {
@@ -153,15 +179,9 @@ func (d *snapshotSender) sendParts(job *snapshotJob, export *mvcc.Export, header
 		if !isLast && !d.store.check(err) {
 			return err
 		}
-		if err := pipeline.sendPart(&wire.SnapshotPart{TransferId: header.TransferId, PartIndex: index, Chunk: chunk, IsLast: isLast}); err != nil {
+		part := &wire.SnapshotPart{TransferId: header.TransferId, PartIndex: index, Chunk: chunk, IsLast: isLast}
+		if err := pipeline.sendPart(part); err != nil || isLast {
 			return err
-		}
-		if isLast {
-			if err := pipeline.waitForAnswers(index); err != nil {
-				return err
-			}
-			d.postProgress(job, true)
-			return pipeline.waitForAnswers(index + 1)
 		}
 		d.postProgress(job, pipeline.answeredCount > 1)
 	}

@@ -15,11 +15,30 @@ func (r *snapshotReceiver) isReceivingVoter() bool {
 	return slices.ContainsFunc(r.transfers, func(t *transfer) bool { return t.header.State.Shard.FindByNode(r.store.config.Node).IsVoter() })
 }
 
-// computeWindow returns the bytes that each sender may have in flight.
-func (r *snapshotReceiver) computeWindow() uint64 {
+// countStaging returns the transfers that hold memory or staged files. It requires r.mutex.
+func (r *snapshotReceiver) countStaging() (count int) {
+	for _, t := range r.transfers {
+		if !t.isCommitted {
+			count++
+		}
+	}
+	return count
+}
+
+// makeAnswer follows a part of transfer id.
+func (r *snapshotReceiver) makeAnswer(id uint64) *wire.SnapshotAnswer {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return uint64(r.store.computeWindowShare(len(r.transfers)))
+	isBatched := slices.ContainsFunc(r.transfers, func(t *transfer) bool { return t.id == id && t.isBatched })
+	return &wire.SnapshotAnswer{WindowBytes: uint64(r.store.computeWindowShare(r.countStaging())), IsBatched: isBatched}
+}
+
+// flushBatch waits until the committed batch of t is durable. Any number of transfers may do so.
+func (r *snapshotReceiver) flushBatch(t *transfer) error {
+	r.mutex.Lock()
+	t.isCommitted = true
+	r.mutex.Unlock()
+	return r.flusher.waitForFlush()
 }
 
 // add registers a busy transfer before it touches the disk, so a stalled disk holds at most one task for each shard.
@@ -30,7 +49,7 @@ func (r *snapshotReceiver) add(t *transfer) error {
 	if slices.ContainsFunc(r.transfers, func(other *transfer) bool { return other.header.State.Shard.ShardId == id }) {
 		return fmt.Errorf("node %d is still writing an earlier snapshot of shard %d", r.store.config.Node, id)
 	}
-	if len(r.transfers) >= maxSnapshotReceives {
+	if r.countStaging() >= maxSnapshotReceives {
 		return errSnapshotDeferred
 	}
 	r.transfers = append(r.transfers, t)
@@ -92,6 +111,7 @@ func (r *snapshotReceiver) release(t *transfer, hasEnded bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	t.isBusy, t.nextPartIndex, t.usedAt = false, t.nextPartIndex+1, r.store.ReadMonotonic()
+	t.isBatched = !hasEnded && t.staged.IsBatched()
 	if t.wakeParts(1); hasEnded {
 		t.wakeParts(maxEarlyParts)
 		r.transfers = slices.DeleteFunc(r.transfers, func(other *transfer) bool { return other == t })

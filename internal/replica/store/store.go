@@ -189,7 +189,7 @@ func Open(config Config) (*Store, error) {
 		BootID: uint64(s.boot), PollMemory: admission.NewQueue(config.Runtime, cmp.Or(config.AdmissionBytes, defaultAdmissionBytes)/pollShareDivisor),
 	}
 	s.reads = newReadExecutor(s)
-	s.sender.store, s.receiver.store = s, s
+	s.sender.store, s.receiver.store, s.receiver.flusher = s, s, newSnapshotFlusher(s)
 	s.spaceGuard.store, s.spaceGuard.shortages = s, map[keyspace.ShardID]shortage{}
 	s.pruner = newPruner(s)
 	s.backlogs = backlogScheduler{

@@ -169,7 +169,15 @@ func (f *fixture) exportShard(shard keyspace.ShardID) (StoredShard, [][]byte) {
 }
 
 func (f *fixture) stageShard(shard StoredShard, chunks [][]byte) *Import {
-	staged, err := f.NewImport(shard)
+	return f.stageInMode(importTables, shard, chunks)
+}
+
+func (f *fixture) stageBatch(shard StoredShard, chunks [][]byte) *Import {
+	return f.stageInMode(importBatched, shard, chunks)
+}
+
+func (f *fixture) stageInMode(mode importMode, shard StoredShard, chunks [][]byte) *Import {
+	staged, err := f.startImport(shard, mode)
 	require.NoError(f.t, err)
 	for _, chunk := range chunks {
 		require.NoError(f.t, staged.Write(chunk))

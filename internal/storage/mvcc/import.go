@@ -46,10 +46,26 @@ const (
 	phaseClosed    importPhase = "closed"
 )
 
-// NewImport starts to stage a replacement of shard.
-func (e *Engine) NewImport(shard StoredShard) (*Import, error) { return e.startImport(shard, false) }
+// importMode is the way in which an import stages its entries.
+type importMode int
 
-// NewFittingImport is NewImport if the disk has room for several copies of the stored data, as other imports need some too.
+const (
+	importTables importMode = iota
+	// importBatched changes to importTables at Options.MaxBatchedImportBytes. An ingestion writes and syncs a table for each
+	// of a shard's ranges, needs a flush first, and deepens level 0, however small the shard is.
+	importBatched
+	importDifferential
+)
+
+// A batch takes no disk space until it is committed, so the free space must fit batchedImportCount of them, which is more than a node stages at once.
+const batchedImportCount = 64
+
+// NewImport starts to stage a replacement of shard in tables.
+func (e *Engine) NewImport(shard StoredShard) (*Import, error) {
+	return e.startImport(shard, importTables)
+}
+
+// NewFittingImport stages a whole copy, and a small one in memory, if the disk has room for several copies of the stored data, as other imports need some too.
 // Otherwise, or with prefersDifferential, it needs space only for the versions that are not stored yet.
 func (e *Engine) NewFittingImport(shard StoredShard, prefersDifferential bool) (*Import, error) {
 	const copyCount = 4
@@ -61,15 +77,25 @@ func (e *Engine) NewFittingImport(shard StoredShard, prefersDifferential bool) (
 			return nil, err
 		}
 	}
-	return e.startImport(shard, prefersDifferential || e.options.Space.ReadFreeBytes(diskspace.Optional) <= copyCount*storedBytes)
+	switch freeBytes := e.options.Space.ReadFreeBytes(diskspace.Optional); {
+	case prefersDifferential || freeBytes <= copyCount*storedBytes:
+		return e.startImport(shard, importDifferential)
+	case freeBytes <= batchedImportCount*uint64(e.options.MaxBatchedImportBytes):
+		return e.NewImport(shard)
+	default:
+		return e.startImport(shard, importBatched)
+	}
 }
 
-func (e *Engine) startImport(shard StoredShard, isDifferential bool) (*Import, error) {
+func (e *Engine) startImport(shard StoredShard, mode importMode) (*Import, error) {
 	descriptor := shard.State.GetShard().CloneVT()
 	if descriptor == nil {
 		return nil, errors.New("import: the shard state has no descriptor")
 	}
 	i := &Import{engine: e, shard: descriptor, tables: tableStager{engine: e}, values: e.valueFiles.NewWriter(), phase: phaseReceiving}
+	if mode == importBatched {
+		i.tables.batch = e.db.NewBatch()
+	}
 	err := i.runStep(phaseReceiving, func() error {
 		if err := validateSpan(descriptor.Span()); err != nil {
 			return err
@@ -78,7 +104,7 @@ func (e *Engine) startImport(shard StoredShard, isDifferential bool) (*Import, e
 			return err
 		}
 		i.ranges, i.appliedTimestamp = makeDataRanges(descriptor.Span()), hlc.Timestamp(shard.State.AppliedTimestamp)
-		if isDifferential {
+		if mode == importDifferential {
 			i.base = e.imports.addBase(makeSpanRange(tagVersion, descriptor.Span()))
 		}
 		return i.tables.startRange(i.ranges[0])
@@ -232,6 +258,9 @@ func (i *Import) skipRanges(count int) error {
 // GetStagedBytes returns the size of the entries that Write has staged, before compression.
 func (i *Import) GetStagedBytes() uint64 { return i.tables.totalBytes + i.separatedBytes }
 
+// IsBatched reports whether the entries so far are staged in memory.
+func (i *Import) IsBatched() bool { return i.tables.batch != nil }
+
 // Finish checks that the last chunk has arrived and syncs the staged files. Nothing is visible yet.
 func (i *Import) Finish() error {
 	return i.runStep(phaseReceived, func() error {
@@ -255,13 +284,23 @@ func (i *Import) Finish() error {
 // The staged tables clear the old data with range deletions. An excise would cover only one of the
 // ranges, and would take effect for a new Reader before the ingested keys do.
 func (i *Import) Install(replaced keyspace.Span) error {
+	return i.InstallWithFlush(replaced, i.engine.Flush)
+}
+
+// InstallWithFlush is Install with a function in place of Engine.Flush, through which installations can share their flushes.
+// A batched import is visible before that call, and durable after it.
+func (i *Import) InstallWithFlush(replaced keyspace.Span, flush func() error) error {
 	return i.runStep(phaseStaged, func() error {
-		e := i.engine
+		e, isBatched := i.engine, i.IsBatched()
 		if err := i.stageExcess(replaced); err != nil {
 			return err
 		}
-		if err := i.flushReplacedShards(replaced); err != nil {
-			return err
+		write := i.commitBatch // A crash keeps a prefix of the batches, so this one needs no flush before it.
+		if !isBatched {
+			if err := i.flushReplacedShards(replaced, flush); err != nil {
+				return err
+			}
+			write = func() error { return i.ingestTables(replaced) }
 		}
 		if err := i.CheckBase(); err != nil {
 			return err
@@ -271,7 +310,7 @@ func (i *Import) Install(replaced keyspace.Span) error {
 			return err
 		}
 		e.backlogs.remove(i.shard.ID())
-		if err := i.ingestTables(replaced); err != nil {
+		if err := write(); err != nil {
 			return e.fail(err)
 		}
 		e.options.SimulateLatency()
@@ -282,8 +321,18 @@ func (i *Import) Install(replaced keyspace.Span) error {
 		e.runHints.addHints(i.runs.hints...)
 		i.tables.paths, i.phase = nil, phaseClosed // Ingest has removed the files.
 		e.backlogs.replace(i.shard.ID(), newBacklog(0, i.appliedTimestamp))
+		if isBatched {
+			return flush()
+		}
 		return nil
 	})
+}
+
+func (i *Import) commitBatch() error {
+	defer i.values.Release()
+	batch := i.tables.batch
+	i.tables.batch = nil
+	return i.engine.commitRemoval(batch)
 }
 
 func (i *Import) releaseBase() {
@@ -333,10 +382,10 @@ func (i *Import) stageExcess(replaced keyspace.Span) error {
 // flushReplacedShards flushes the engine if it holds the shard, or another one in its span or in replaced. An ingestion that
 // overlaps a memtable blocks all commits during the flush, and one that does not would be durable without the batches before it.
 //
-// Otherwise no unflushed batch concerns these keys: a shard gets keys only by an ingestion, or from a shard that has them.
-func (i *Import) flushReplacedShards(replaced keyspace.Span) error {
+// Otherwise no unflushed batch concerns these keys: a shard gets keys only together with its state, or from a shard that has them.
+func (i *Import) flushReplacedShards(replaced keyspace.Span, flush func() error) error {
 	if i.base != nil { // The versions that the import has omitted must be durable.
-		return i.engine.Flush()
+		return flush()
 	}
 	isReplaced := func(state *wire.ShardState) bool {
 		span := state.Shard.Span()
@@ -356,7 +405,7 @@ func (i *Import) flushReplacedShards(replaced keyspace.Span) error {
 			return err
 		}
 		if slices.ContainsFunc(states, isReplaced) {
-			return i.engine.Flush()
+			return flush()
 		}
 	}
 	return i.engine.getFailure()

@@ -71,6 +71,39 @@ func TestImportOfSeveralTablesReplacesShardDurably(t *testing.T) {
 	require.Equal(t, 3*6, target.sweepAll(testShard, testSpan, hlc.Max))
 }
 
+func TestImportIsBatchedUpToItsLimit(t *testing.T) {
+	t.Parallel()
+	source := newFixture(t, Options{SeparatesEagerly: true})
+	source.fillShard(2, 100, 2, 100)
+	shard, chunks := source.exportShard(testShard)
+	// The first limit is reached within the metadata, and the second within the versions.
+	for limit, isBatched := range map[int64]bool{1: false, 4 << 10: false, 1 << 20: true} {
+		target := newFixture(t, Options{MaxBatchedImportBytes: limit, ManualFlush: true})
+		target.fillShard(1, 10, 1, 10)
+		staged := target.stageBatch(shard, chunks)
+		require.Equal(t, isBatched, staged.IsBatched())
+		require.NoError(t, staged.Install(testSpan))
+		require.Equal(t, isBatched, target.Metrics().Ingest.Count == 0)
+		target.requireNoStagedFiles()
+		target.crash()
+		target.requireContent(shard, chunks)
+	}
+}
+
+func TestCrashBeforeTheFlushOfABatchedImportKeepsTheOldShard(t *testing.T) {
+	t.Parallel()
+	source, target := newFixture(t, Options{}), newFixture(t, Options{ManualFlush: true})
+	source.fillShard(2, 10, 2, 1000)
+	target.fillShard(1, 10, 1, 1000)
+	require.NoError(t, target.Flush())
+	oldShard, oldChunks := target.exportShard(testShard)
+	shard, chunks := source.exportShard(testShard)
+	require.NoError(t, target.stageBatch(shard, chunks).InstallWithFlush(testSpan, func() error { return nil }))
+	target.requireContent(shard, chunks)
+	target.crash()
+	target.requireContent(oldShard, oldChunks)
+}
+
 func TestOpenRemovesStagedFiles(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, Options{})
@@ -82,6 +115,11 @@ func TestOpenRemovesStagedFiles(t *testing.T) {
 
 func TestCrashAtAnySyncOfInstallKeepsOldOrNewShard(t *testing.T) {
 	t.Parallel()
+	checkCrashesOfInstall(t, importTables)
+	checkCrashesOfInstall(t, importBatched)
+}
+
+func checkCrashesOfInstall(t *testing.T, mode importMode) {
 	source := newFixture(t, Options{})
 	source.fillShard(2, 10, 2, 1000)
 	shard, chunks := source.exportShard(testShard)
@@ -101,7 +139,7 @@ func TestCrashAtAnySyncOfInstallKeepsOldOrNewShard(t *testing.T) {
 	require.NoError(t, target.Flush())
 	oldShard, oldChunks := target.exportShard(testShard)
 	isRecording.Store(true)
-	require.NoError(t, target.stageShard(shard, chunks).Install(shard.State.Shard.Span()))
+	require.NoError(t, target.stageInMode(mode, shard, chunks).Install(shard.State.Shard.Span()))
 	isRecording.Store(false)
 	survivors <- fs.CrashClone(vfs.CrashCloneCfg{})
 	require.NoError(t, target.Close())
@@ -142,6 +180,7 @@ func TestReadersNeverSeePartialInstall(t *testing.T) {
 	})
 	for range 100 {
 		require.NoError(t, f.stageShard(shard, chunks).Install(shard.State.Shard.Span()))
+		require.NoError(t, f.stageBatch(shard, chunks).Install(shard.State.Shard.Span()))
 	}
 	isDone.Store(true)
 	require.NoError(t, group.Wait())

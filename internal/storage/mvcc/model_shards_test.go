@@ -72,7 +72,8 @@ func (m *modelMachine) transferShard(t *rapid.T) {
 	target.removeRightShard(keyspace.Span{})
 	for shard, state := range source.listShards() {
 		stored, chunks := source.exportShard(keyspace.ShardID(shard))
-		require.NoError(t, target.stageShard(stored, chunks).Install(keyspace.Span{Start: state.span.Start}))
+		mode := rapid.SampledFrom([]importMode{importTables, importBatched}).Draw(t, "importMode")
+		require.NoError(t, target.stageInMode(mode, stored, chunks).Install(keyspace.Span{Start: state.span.Start}))
 		if len(state.span.End) > 0 {
 			for _, keys := range makeDataRanges(keyspace.Span{Start: state.span.End}) {
 				require.Zero(t, target.countKeys(keys))
@@ -91,6 +92,8 @@ func (m *modelMachine) installShard(t *rapid.T, source, target *modelNode, shard
 	stage := target.stageShard
 	if rapid.Bool().Draw(t, "isDifferential") {
 		stage = target.stageDifference
+	} else if rapid.Bool().Draw(t, "isBatched") {
+		stage = target.stageBatch
 	}
 	staged := stage(export.Shard, readChunks(t, export))
 	if shouldCrash {

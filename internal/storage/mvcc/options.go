@@ -60,6 +60,8 @@ type Options struct {
 	// SeparatesEagerly separates values from 64 bytes on, however small their share of the log, and keeps no more garbage on a spacious disk.
 	// The cleaner then copies nearly all of them, so it is for tests, which reach the cleaner with little data (journal/decisions/value-files.md).
 	SeparatesEagerly bool
+	// MaxBatchedImportBytes is the size up to which an Import is installed as a batch instead of tables. The default is a 32nd of a memtable.
+	MaxBatchedImportBytes int64
 	// SimulateLatency, if set, is called before and after each Flush, after each ingestion and before the cleaner commits, on the
 	// caller's goroutine and without a lock. The simulator lets virtual time pass in it.
 	SimulateLatency func()
@@ -89,6 +91,7 @@ func (o Options) withDefaults(directory string) Options {
 	}
 	o.Logger = cmp.Or(o.Logger, slog.Default())
 	o.MemoryBytes = cmp.Or(o.MemoryBytes, DefaultMemoryBytes)
+	o.MaxBatchedImportBytes = cmp.Or(o.MaxBatchedImportBytes, o.getMemtableBytes()/32)
 	o.MaxOpenFiles = min(cmp.Or(o.MaxOpenFiles, math.MaxInt), 10_000)
 	return o
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sync/atomic"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -18,7 +19,9 @@ const maxStagedTableBytes = 16 << 20
 // Each table has a range deletion over its part of a range, which hides older keys but not its own.
 type tableStager struct {
 	engine *Engine
-	paths  []string
+	// batch, if not nil, holds the same changes instead of tables, until they exceed Options.MaxBatchedImportBytes.
+	batch *pebble.Batch
+	paths []string
 	// writer, if not nil, holds tableBytes of the keys from keys.start on.
 	writer     *sstable.Writer
 	keys       keyRange
@@ -30,6 +33,9 @@ type tableStager struct {
 
 // startRange finishes the current range, if any, and starts keys.
 func (s *tableStager) startRange(keys keyRange) error {
+	if s.batch != nil {
+		return s.batch.DeleteRange(keys.start, keys.end, nil)
+	}
 	if err := s.finishRange(); err != nil {
 		return err
 	}
@@ -51,10 +57,35 @@ func (s *tableStager) startRange(keys keyRange) error {
 
 // add appends an entry of the current range, in key order.
 func (s *tableStager) add(key, value []byte) error {
+	if s.batch != nil {
+		if int64(s.batch.Len()+len(key)+len(value)) <= s.engine.options.MaxBatchedImportBytes {
+			s.totalBytes += uint64(len(key) + len(value))
+			return s.batch.Set(key, value, nil)
+		}
+		if err := s.convertBatchToTables(); err != nil {
+			return err
+		}
+	}
 	if err := s.prepareEntry(key, len(value)); err != nil {
 		return err
 	}
 	return s.writer.Set(key, value)
+}
+
+func (s *tableStager) convertBatchToTables() error {
+	batch := s.batch
+	s.batch, s.totalBytes = nil, 0
+	for reader := batch.Reader(); ; {
+		kind, key, value, isValid, err := reader.Next()
+		if isValid && kind == pebble.InternalKeyKindRangeDelete {
+			err = s.startRange(keyRange{bytes.Clone(key), bytes.Clone(value)})
+		} else if isValid {
+			err = s.add(key, value)
+		}
+		if err != nil || !isValid {
+			return errors.Join(err, batch.Close())
+		}
+	}
 }
 
 // deleteRange is add for the deletion of keys. It requires keepsStored, and no later entry may be below keys.end.
@@ -100,6 +131,9 @@ func (s *tableStager) finishRange() error {
 
 func (s *tableStager) removeFiles() error {
 	err := s.finishRange()
+	if s.batch != nil {
+		err, s.batch = s.batch.Close(), nil
+	}
 	for _, path := range s.paths {
 		err = errors.Join(err, s.engine.options.FS.Remove(path))
 	}

@@ -27,6 +27,11 @@ func (m workMonitor) DelaysWrites() bool {
 	return m.database.pendingWork.sublevelCount.Load() >= delayedSublevelCount && !m.database.options.ManualFlush
 }
 
+// IsFlushBehind reports whether the memtables approach the size from which writes pause for flushes.
+func (m workMonitor) IsFlushBehind() bool {
+	return m.database.pendingWork.countUnflushedMemtables() >= minUrgentMemtables
+}
+
 // SetSaturated reports whether the node has a standing queue of requests.
 func (m workMonitor) SetSaturated(isSaturated bool) {
 	m.database.pendingWork.isSaturated.Store(isSaturated)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -69,6 +70,7 @@ func (i *instance) run(disk, memory *fileSystem) {
 		Placement: c.config.Placement, WorkerCount: c.config.WorkerCount, CacheBytes: c.config.CacheBytes, AdmissionBytes: c.config.AdmissionBytes,
 		Engine: mvcc.Options{
 			MemoryBytes: engineMemoryBytes, ManualFlush: true, SimulateLatency: i.delayEngineCall, SeparatesEagerly: c.config.SeparatesEagerly,
+			MaxBatchedImportBytes: cmp.Or(c.config.MaxBatchedImportBytes, 64<<(6*((c.config.Seed+uint64(node.index))%3))),
 		},
 		SegmentBytes: c.config.SegmentBytes, LogKeepBytes: c.config.SegmentBytes, LogRetention: c.config.LogRetention, MinLease: c.config.MinLease,
 		FS: disk, BootFS: memory, ExitToken: i.exitToken, BootDirectory: "/",

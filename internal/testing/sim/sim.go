@@ -55,6 +55,8 @@ type Config struct {
 	LogRetention time.Duration
 	// SeparatesEagerly is that of mvcc.Options.
 	SeparatesEagerly bool
+	// MaxBatchedImportBytes is that of mvcc.Options. With zero the nodes have small limits that differ, so that some snapshots are ingested.
+	MaxBatchedImportBytes int64
 	// CacheBytes is the size of the leaders' caches of newest versions. Zero is no cache.
 	CacheBytes int64
 	// AdmissionBytes limits the requests in progress on a node. Zero is the store's default.

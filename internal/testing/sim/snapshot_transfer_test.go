@@ -67,3 +67,41 @@ func TestSnapshotSurvivesAFaultWithChunksInFlight(t *testing.T) {
 		})
 	}
 }
+
+func TestSmallSnapshotsShareTheirFlushes(t *testing.T) {
+	const shardCount = 40
+	for _, losesPower := range []bool{false, true} {
+		t.Run(fmt.Sprint("power loss ", losesPower), func(t *testing.T) {
+			config := makeTruncatingConfig(3)
+			config.MaxBatchedImportBytes = 1 << 20
+			runScenario(t, config, func(c *Cluster) {
+				client, tenant, _ := createTenantWithKey(c)
+				lagging := c.Nodes[2]
+				for index := range shardCount {
+					client.MustSplit(tenant.ID, fmt.Sprint("shard", index))
+				}
+				c.Sleep(time.Second)
+				c.Partition(lagging)
+				for index := range shardCount {
+					client.MustPut(tenant, fmt.Sprint("shard", index))
+				}
+				overwriteUntilTruncated(client, tenant)
+				engine := lagging.instance.components.Engine
+				flushCount := engine.Metrics().Flush.Count
+				c.HealNetwork()
+				waitForStoredVersions(c, tenant, "shard20", 1)
+				if losesPower {
+					lagging.CutPower(1)
+					lagging.Start()
+					c.WaitUntil("the node is open", lagging.IsOpen)
+				} else {
+					c.WaitUntil("all shards are installed", func() bool { return lagging.instance.components.Store.Stats().SnapshotsInstalled >= shardCount })
+					require.Less(c, engine.Metrics().Flush.Count-flushCount, int64(shardCount/4))
+				}
+				for index := range shardCount {
+					waitForStoredVersions(c, tenant, fmt.Sprint("shard", index), 1)
+				}
+			})
+		})
+	}
+}
