@@ -32,6 +32,8 @@ const (
 	frameReplication
 	// frameVersions holds a wire.VersionRequest. It is the payload of a call.
 	frameVersions
+	// frameDelegation holds a wire.SnapshotDelegation. It is the payload of a call.
+	frameDelegation
 )
 
 // envelope is a message with its shard and the other node.

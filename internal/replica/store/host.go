@@ -50,7 +50,7 @@ func (w *worker) SendMessage(to keyspace.NodeID, id keyspace.ShardID, message co
 }
 
 func (w *worker) SendSnapshot(from *shard.Replica, to *wire.Replica) {
-	job := &snapshotJob{from: from, to: to, isNeededForQuorum: !from.Member.HasQuorumWithSpace(to.ID()), isRequested: from.CanAppendTo(to)}
+	job := &snapshotJob{from: from, to: to, appliedIndex: from.State().AppliedIndex, isNeededForQuorum: !from.Member.HasQuorumWithSpace(to.ID()), isRequested: from.CanAppendTo(to)}
 	if status := from.Member.GetStatus(); status.IsLeader {
 		job.leaderTerm = status.Term
 	}

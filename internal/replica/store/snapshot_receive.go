@@ -80,7 +80,7 @@ func (r *snapshotReceiver) scheduleChunk(now time.Duration, requestCount uint64,
 	return r.lastChunkAt - now
 }
 
-// HandleCall takes a replication request, a version request or one part of a snapshot from a peer's Call.
+// HandleCall takes a replication request, a version request, a delegation or one part of a snapshot from a peer's Call.
 func (s *Store) HandleCall(ctx context.Context, from keyspace.NodeID, payload []byte) ([]byte, error) {
 	reader := frameReader{remaining: payload}
 	kind, origin := reader.readHeader()
@@ -90,11 +90,18 @@ func (s *Store) HandleCall(ctx context.Context, from keyspace.NodeID, payload []
 	if reader.err == nil && kind == frameVersions {
 		return s.answerVersionRequest(reader.remaining)
 	}
+	err := errors.New("the node is stopping, or does not admit the sender")
+	if reader.err == nil && kind == frameDelegation {
+		var status []byte
+		if s.admitFrame(from, origin, s.config.Clock.Read()) {
+			s.tasks.Run(func() { status, err = s.sender.answerDelegation(reader.remaining) })
+		}
+		return status, err
+	}
 	var part wire.SnapshotPart
 	if err := errors.Join(reader.err, part.UnmarshalVTUnsafe(reader.remaining)); err != nil || kind != frameSnapshot {
 		return nil, errors.Join(fmt.Errorf("the call of kind %d is not a snapshot part", kind), err)
 	}
-	err := errors.New("the node is stopping, or does not admit the sender")
 	if s.admitFrame(from, origin, s.config.Clock.Read()) {
 		s.tasks.Run(func() { err = s.receiver.receivePart(from, origin.Boot, &part) })
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/base/clusterversion"
+	"github.com/driftproof/driftproof/internal/base/task"
 	"github.com/driftproof/driftproof/internal/replica/shard"
 	"github.com/driftproof/driftproof/internal/storage/mvcc"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -26,8 +27,9 @@ var (
 
 // snapshotSender streams Raft snapshots.
 type snapshotSender struct {
-	store *Store
-	queue snapshotQueue
+	store     *Store
+	queue     snapshotQueue
+	delegated delegatedJobs
 }
 
 // snapshotJob is one attempt to send a snapshot.
@@ -36,12 +38,26 @@ type snapshotJob struct {
 	to   *wire.Replica
 	// leaderTerm is the term in which from led when it started the job, or 0.
 	leaderTerm uint64
+	// appliedIndex is that of from at the start.
+	appliedIndex uint64
 	// isRequested is set if the receiver has asked for a snapshot although the log could serve it.
 	isNeededForQuorum, isRequested bool
 	// hasLeftQueue belongs to the job's task.
 	hasLeftQueue bool
 	// isObsolete is the result of the worker's last check.
 	isObsolete atomic.Bool
+	// chunkCount chunks have been staged.
+	chunkCount atomic.Uint64
+	// Only a job that a leader has delegated has these. failure is valid once finished is set.
+	delegationID uint64
+	finished     task.Signal
+	failure      error
+}
+
+func (job *snapshotJob) isDelegated() bool { return job.finished != nil }
+
+func (job *snapshotJob) hasSameReplicas(other *snapshotJob) bool {
+	return job.from == other.from && job.to.ID() == other.to.ID()
 }
 
 func (d *snapshotSender) startSnapshot(job *snapshotJob) { d.startJob(d.queue.add(job)) }
@@ -66,13 +82,13 @@ func (d *snapshotSender) leaveQueue(job *snapshotJob) {
 
 func (d *snapshotSender) runJob(job *snapshotJob) {
 	s, id := d.store, job.from.Status().Descriptor.ID()
-	startedAt := s.ReadMonotonic()
-	failure := d.sendSnapshot(job)
+	failure := d.completeJob(job)
+	if job.isDelegated() {
+		d.finishDelegatedJob(job, failure)
+		return
+	}
 	isSent := failure == nil
-	if isSent {
-		s.counters.snapshotsSent.Add(1)
-		s.config.Logger.Debug("snapshot sent", "shard", id, "to_node", job.to.NodeId, "duration", s.ReadMonotonic()-startedAt)
-	} else {
+	if !isSent {
 		s.config.Logger.Debug("snapshot failed", "shard", id, "to_node", job.to.NodeId, "error", failure)
 		_ = s.config.Runtime.Sleep(s.ctx, snapshotRetryDelay) // A stopped worker ignores the report.
 	}
@@ -120,10 +136,34 @@ func (w *worker) recordSnapshotProgress(job *snapshotJob, hasChunk bool) error {
 	return nil
 }
 
-// sendSnapshot returns once the receiver has installed the snapshot.
-func (d *snapshotSender) sendSnapshot(job *snapshotJob) error {
+// completeJob returns once the receiver has installed a snapshot.
+func (d *snapshotSender) completeJob(job *snapshotJob) error {
+	s := d.store
 	if err := d.beginJob(job); err != nil {
 		return err
+	}
+	// A second header from this node would discard what it has sent for the previous leader.
+	if running := d.queue.findDelegated(job); running != nil {
+		if err := running.finished.Wait(s.ctx); err != nil {
+			return err
+		}
+		return running.failure
+	}
+	if d.delegateJob(job) {
+		return nil
+	}
+	startedAt := s.ReadMonotonic()
+	if err := d.sendSnapshot(job); err != nil {
+		return err
+	}
+	s.counters.snapshotsSent.Add(1)
+	s.config.Logger.Debug("snapshot sent", "shard", job.from.Status().Descriptor.ID(), "to_node", job.to.NodeId, "duration", s.ReadMonotonic()-startedAt)
+	return nil
+}
+
+func (d *snapshotSender) sendSnapshot(job *snapshotJob) error {
+	if !d.isUseful(job) {
+		return errSnapshotObsolete
 	}
 	pipeline := newPartPipeline(d.store, job.to.Node())
 	defer pipeline.close()
@@ -183,6 +223,7 @@ func (d *snapshotSender) sendParts(job *snapshotJob, pipeline *partPipeline, exp
 		if err := pipeline.sendPart(part); err != nil || isLast {
 			return err
 		}
+		job.chunkCount.Store(pipeline.answeredCount - 1)
 		d.postProgress(job, pipeline.answeredCount > 1)
 	}
 	return errSnapshotObsolete

@@ -37,5 +37,8 @@ func (m workMonitor) SetSaturated(isSaturated bool) {
 	m.database.pendingWork.isSaturated.Store(isSaturated)
 }
 
+// IsSaturated returns the argument of the last SetSaturated.
+func (m workMonitor) IsSaturated() bool { return m.database.pendingWork.isSaturated.Load() }
+
 // EndSweepPass reports that every shard has been swept up to a recent watermark.
 func (m workMonitor) EndSweepPass() { m.database.pendingWork.unsweptWriteCount.Store(0) }

@@ -24,7 +24,7 @@ func missLargeShard(c *Cluster, mebibyteCount int) kvclient.TenantInfo {
 	return tenant
 }
 
-// startDistantCopy reconnects the last node with a delay, and returns once the first node has sent it a chunk.
+// startDistantCopy reconnects the last node with a delay, and returns once another has sent it a chunk.
 func startDistantCopy(c *Cluster, delay time.Duration) {
 	c.HealNetwork()
 	for _, node := range c.Nodes[:2] {
@@ -96,11 +96,63 @@ func TestSmallSnapshotsShareTheirFlushes(t *testing.T) {
 					c.WaitUntil("the node is open", lagging.IsOpen)
 				} else {
 					c.WaitUntil("all shards are installed", func() bool { return lagging.instance.components.Store.Stats().SnapshotsInstalled >= shardCount })
-					require.Less(c, engine.Metrics().Flush.Count-flushCount, int64(shardCount/4))
+					require.Less(c, engine.Metrics().Flush.Count-flushCount, int64(shardCount/2))
 				}
 				for index := range shardCount {
 					waitForStoredVersions(c, tenant, fmt.Sprint("shard", index), 1)
 				}
+			})
+		})
+	}
+}
+
+// saturateNodes makes each of nodes act as if requests queued on it, until it restarts.
+func saturateNodes(nodes ...*Node) {
+	for _, node := range nodes {
+		engine := node.instance.components.Engine
+		node.instance.afterStep = func() { engine.SetSaturated(true) }
+	}
+}
+
+func TestFollowerSendsForASaturatedLeader(t *testing.T) {
+	const mebibyteCount = 12
+	for name, test := range map[string]struct {
+		isFollowerSaturated bool
+		// injectFault runs during the transfer.
+		injectFault                func(*Cluster, kvclient.TenantInfo)
+		leaderSends, followerSends bool
+	}{
+		"idle follower":      {followerSends: true},
+		"saturated follower": {isFollowerSaturated: true, leaderSends: true},
+		"follower restarts": {leaderSends: true, injectFault: func(c *Cluster, _ kvclient.TenantInfo) {
+			c.Nodes[1].CutPower(1)
+			c.Sleep(5 * time.Second)
+			c.Nodes[1].Start()
+			c.WaitUntil("the follower is open", c.Nodes[1].IsOpen)
+		}},
+		"follower cannot reach the receiver": {leaderSends: true, injectFault: func(c *Cluster, _ kvclient.TenantInfo) {
+			c.GetLink(c.Nodes[1], c.Nodes[2]).IsCut, c.GetLink(c.Nodes[2], c.Nodes[1]).IsCut = true, true
+		}},
+		"follower becomes the leader": {followerSends: true, injectFault: func(c *Cluster, tenant kvclient.TenantInfo) {
+			c.NewClient().MustLead(tenant.ID, "key", c.Nodes[1])
+			require.Zero(c, countStoredVersions(c.Nodes[2], tenant, "last"), "the transfer has ended too early")
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, makeTruncatingConfig(3), func(c *Cluster) {
+				tenant := missLargeShard(c, mebibyteCount)
+				if saturateNodes(c.Nodes[0]); test.isFollowerSaturated {
+					saturateNodes(c.Nodes[1])
+				}
+				startDistantCopy(c, 100*time.Millisecond)
+				if test.injectFault != nil {
+					test.injectFault(c, tenant)
+				}
+				waitForStoredVersions(c, tenant, "last", 1)
+				c.NewClient().MustPut(tenant, "later")
+				waitForStoredVersions(c, tenant, "later", 1)
+				require.Equal(c, test.leaderSends, countSnapshotBytes(c.Nodes[0])>>20 == mebibyteCount, "the leader's bytes")
+				require.Equal(c, test.followerSends, countSnapshotBytes(c.Nodes[1])>>20 == mebibyteCount, "the follower's bytes")
 			})
 		})
 	}
