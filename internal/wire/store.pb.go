@@ -658,7 +658,9 @@ type SnapshotAnswer struct {
 	// From cluster version 5: the receiver is busy with other transfers, so the sender should repeat its header later.
 	IsDeferred bool `protobuf:"varint,1,opt,name=is_deferred,json=isDeferred,proto3" json:"is_deferred,omitempty"`
 	// From cluster version 5: the size of the parts that may be in flight together. One part always may.
-	WindowBytes   uint64 `protobuf:"varint,2,opt,name=window_bytes,json=windowBytes,proto3" json:"window_bytes,omitempty"`
+	WindowBytes uint64 `protobuf:"varint,2,opt,name=window_bytes,json=windowBytes,proto3" json:"window_bytes,omitempty"`
+	// From cluster version 5: the chunks so far fit in a batch. Its installation mostly waits for a shared flush, so the sender may start another transfer.
+	IsBatched     bool `protobuf:"varint,3,opt,name=is_batched,json=isBatched,proto3" json:"is_batched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -707,6 +709,146 @@ func (x *SnapshotAnswer) GetWindowBytes() uint64 {
 	return 0
 }
 
+func (x *SnapshotAnswer) GetIsBatched() bool {
+	if x != nil {
+		return x.IsBatched
+	}
+	return false
+}
+
+// SnapshotDelegation is a busy leader's call to a follower, from cluster version 5. The first call starts a transfer
+// from that follower, and those with is_poll wait for it. An error means that the leader must send the snapshot itself.
+type SnapshotDelegation struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	DelegationId uint64                 `protobuf:"fixed64,1,opt,name=delegation_id,json=delegationId,proto3" json:"delegation_id,omitempty"`
+	IsPoll       bool                   `protobuf:"varint,2,opt,name=is_poll,json=isPoll,proto3" json:"is_poll,omitempty"`
+	ShardId      uint64                 `protobuf:"varint,3,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	ToReplicaId  uint64                 `protobuf:"varint,4,opt,name=to_replica_id,json=toReplicaId,proto3" json:"to_replica_id,omitempty"`
+	// The leader keeps the entries after this one.
+	MinAppliedIndex uint64 `protobuf:"varint,5,opt,name=min_applied_index,json=minAppliedIndex,proto3" json:"min_applied_index,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *SnapshotDelegation) Reset() {
+	*x = SnapshotDelegation{}
+	mi := &file_internal_wire_store_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotDelegation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotDelegation) ProtoMessage() {}
+
+func (x *SnapshotDelegation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_store_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotDelegation.ProtoReflect.Descriptor instead.
+func (*SnapshotDelegation) Descriptor() ([]byte, []int) {
+	return file_internal_wire_store_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *SnapshotDelegation) GetDelegationId() uint64 {
+	if x != nil {
+		return x.DelegationId
+	}
+	return 0
+}
+
+func (x *SnapshotDelegation) GetIsPoll() bool {
+	if x != nil {
+		return x.IsPoll
+	}
+	return false
+}
+
+func (x *SnapshotDelegation) GetShardId() uint64 {
+	if x != nil {
+		return x.ShardId
+	}
+	return 0
+}
+
+func (x *SnapshotDelegation) GetToReplicaId() uint64 {
+	if x != nil {
+		return x.ToReplicaId
+	}
+	return 0
+}
+
+func (x *SnapshotDelegation) GetMinAppliedIndex() uint64 {
+	if x != nil {
+		return x.MinAppliedIndex
+	}
+	return 0
+}
+
+// DelegationStatus is the result of a SnapshotDelegation's call.
+type DelegationStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The chunks that the receiver has staged.
+	ChunkCount    uint64 `protobuf:"varint,1,opt,name=chunk_count,json=chunkCount,proto3" json:"chunk_count,omitempty"`
+	IsInstalled   bool   `protobuf:"varint,2,opt,name=is_installed,json=isInstalled,proto3" json:"is_installed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DelegationStatus) Reset() {
+	*x = DelegationStatus{}
+	mi := &file_internal_wire_store_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DelegationStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DelegationStatus) ProtoMessage() {}
+
+func (x *DelegationStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_store_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DelegationStatus.ProtoReflect.Descriptor instead.
+func (*DelegationStatus) Descriptor() ([]byte, []int) {
+	return file_internal_wire_store_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *DelegationStatus) GetChunkCount() uint64 {
+	if x != nil {
+		return x.ChunkCount
+	}
+	return 0
+}
+
+func (x *DelegationStatus) GetIsInstalled() bool {
+	if x != nil {
+		return x.IsInstalled
+	}
+	return false
+}
+
 type ClockMessage_Answer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Wall  int64                  `protobuf:"varint,1,opt,name=wall,proto3" json:"wall,omitempty"`
@@ -727,7 +869,7 @@ type ClockMessage_Answer struct {
 
 func (x *ClockMessage_Answer) Reset() {
 	*x = ClockMessage_Answer{}
-	mi := &file_internal_wire_store_proto_msgTypes[6]
+	mi := &file_internal_wire_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -739,7 +881,7 @@ func (x *ClockMessage_Answer) String() string {
 func (*ClockMessage_Answer) ProtoMessage() {}
 
 func (x *ClockMessage_Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_store_proto_msgTypes[6]
+	mi := &file_internal_wire_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -885,11 +1027,23 @@ const file_internal_wire_store_proto_rawDesc = "" +
 	"part_index\x18\x02 \x01(\x04R\tpartIndex\x12>\n" +
 	"\x06header\x18\x03 \x01(\v2&.driftproof.internal.v1.SnapshotHeaderR\x06header\x12\x14\n" +
 	"\x05chunk\x18\x04 \x01(\fR\x05chunk\x12\x17\n" +
-	"\ais_last\x18\x05 \x01(\bR\x06isLast\"T\n" +
+	"\ais_last\x18\x05 \x01(\bR\x06isLast\"s\n" +
 	"\x0eSnapshotAnswer\x12\x1f\n" +
 	"\vis_deferred\x18\x01 \x01(\bR\n" +
 	"isDeferred\x12!\n" +
-	"\fwindow_bytes\x18\x02 \x01(\x04R\vwindowBytesB0Z.github.com/driftproof/driftproof/internal/wireb\x06proto3"
+	"\fwindow_bytes\x18\x02 \x01(\x04R\vwindowBytes\x12\x1d\n" +
+	"\n" +
+	"is_batched\x18\x03 \x01(\bR\tisBatched\"\xbd\x01\n" +
+	"\x12SnapshotDelegation\x12#\n" +
+	"\rdelegation_id\x18\x01 \x01(\x06R\fdelegationId\x12\x17\n" +
+	"\ais_poll\x18\x02 \x01(\bR\x06isPoll\x12\x19\n" +
+	"\bshard_id\x18\x03 \x01(\x04R\ashardId\x12\"\n" +
+	"\rto_replica_id\x18\x04 \x01(\x04R\vtoReplicaId\x12*\n" +
+	"\x11min_applied_index\x18\x05 \x01(\x04R\x0fminAppliedIndex\"V\n" +
+	"\x10DelegationStatus\x12\x1f\n" +
+	"\vchunk_count\x18\x01 \x01(\x04R\n" +
+	"chunkCount\x12!\n" +
+	"\fis_installed\x18\x02 \x01(\bR\visInstalledB0Z.github.com/driftproof/driftproof/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_store_proto_rawDescOnce sync.Once
@@ -903,7 +1057,7 @@ func file_internal_wire_store_proto_rawDescGZIP() []byte {
 	return file_internal_wire_store_proto_rawDescData
 }
 
-var file_internal_wire_store_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_wire_store_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_wire_store_proto_goTypes = []any{
 	(*Heartbeat)(nil),           // 0: driftproof.internal.v1.Heartbeat
 	(*ClockMessage)(nil),        // 1: driftproof.internal.v1.ClockMessage
@@ -911,27 +1065,29 @@ var file_internal_wire_store_proto_goTypes = []any{
 	(*SnapshotHeader)(nil),      // 3: driftproof.internal.v1.SnapshotHeader
 	(*SnapshotPart)(nil),        // 4: driftproof.internal.v1.SnapshotPart
 	(*SnapshotAnswer)(nil),      // 5: driftproof.internal.v1.SnapshotAnswer
-	(*ClockMessage_Answer)(nil), // 6: driftproof.internal.v1.ClockMessage.Answer
-	(*Run)(nil),                 // 7: driftproof.internal.v1.Run
-	(*ObservedSync)(nil),        // 8: driftproof.internal.v1.ObservedSync
-	(*AllowList)(nil),           // 9: driftproof.internal.v1.AllowList
-	(*ShardState)(nil),          // 10: driftproof.internal.v1.ShardState
-	(*Fence)(nil),               // 11: driftproof.internal.v1.Fence
-	(*Hold)(nil),                // 12: driftproof.internal.v1.Hold
-	(*Lineages)(nil),            // 13: driftproof.internal.v1.Lineages
-	(*TransactionRecord)(nil),   // 14: driftproof.internal.v1.TransactionRecord
+	(*SnapshotDelegation)(nil),  // 6: driftproof.internal.v1.SnapshotDelegation
+	(*DelegationStatus)(nil),    // 7: driftproof.internal.v1.DelegationStatus
+	(*ClockMessage_Answer)(nil), // 8: driftproof.internal.v1.ClockMessage.Answer
+	(*Run)(nil),                 // 9: driftproof.internal.v1.Run
+	(*ObservedSync)(nil),        // 10: driftproof.internal.v1.ObservedSync
+	(*AllowList)(nil),           // 11: driftproof.internal.v1.AllowList
+	(*ShardState)(nil),          // 12: driftproof.internal.v1.ShardState
+	(*Fence)(nil),               // 13: driftproof.internal.v1.Fence
+	(*Hold)(nil),                // 14: driftproof.internal.v1.Hold
+	(*Lineages)(nil),            // 15: driftproof.internal.v1.Lineages
+	(*TransactionRecord)(nil),   // 16: driftproof.internal.v1.TransactionRecord
 }
 var file_internal_wire_store_proto_depIdxs = []int32{
-	7,  // 0: driftproof.internal.v1.Heartbeat.runs:type_name -> driftproof.internal.v1.Run
-	6,  // 1: driftproof.internal.v1.ClockMessage.answer:type_name -> driftproof.internal.v1.ClockMessage.Answer
-	8,  // 2: driftproof.internal.v1.PeerRecord.observed_syncs:type_name -> driftproof.internal.v1.ObservedSync
-	7,  // 3: driftproof.internal.v1.PeerRecord.runs:type_name -> driftproof.internal.v1.Run
-	9,  // 4: driftproof.internal.v1.PeerRecord.allow_list:type_name -> driftproof.internal.v1.AllowList
-	10, // 5: driftproof.internal.v1.SnapshotHeader.state:type_name -> driftproof.internal.v1.ShardState
-	11, // 6: driftproof.internal.v1.SnapshotHeader.fences:type_name -> driftproof.internal.v1.Fence
-	12, // 7: driftproof.internal.v1.SnapshotHeader.holds:type_name -> driftproof.internal.v1.Hold
-	13, // 8: driftproof.internal.v1.SnapshotHeader.lineages:type_name -> driftproof.internal.v1.Lineages
-	14, // 9: driftproof.internal.v1.SnapshotHeader.transaction_records:type_name -> driftproof.internal.v1.TransactionRecord
+	9,  // 0: driftproof.internal.v1.Heartbeat.runs:type_name -> driftproof.internal.v1.Run
+	8,  // 1: driftproof.internal.v1.ClockMessage.answer:type_name -> driftproof.internal.v1.ClockMessage.Answer
+	10, // 2: driftproof.internal.v1.PeerRecord.observed_syncs:type_name -> driftproof.internal.v1.ObservedSync
+	9,  // 3: driftproof.internal.v1.PeerRecord.runs:type_name -> driftproof.internal.v1.Run
+	11, // 4: driftproof.internal.v1.PeerRecord.allow_list:type_name -> driftproof.internal.v1.AllowList
+	12, // 5: driftproof.internal.v1.SnapshotHeader.state:type_name -> driftproof.internal.v1.ShardState
+	13, // 6: driftproof.internal.v1.SnapshotHeader.fences:type_name -> driftproof.internal.v1.Fence
+	14, // 7: driftproof.internal.v1.SnapshotHeader.holds:type_name -> driftproof.internal.v1.Hold
+	15, // 8: driftproof.internal.v1.SnapshotHeader.lineages:type_name -> driftproof.internal.v1.Lineages
+	16, // 9: driftproof.internal.v1.SnapshotHeader.transaction_records:type_name -> driftproof.internal.v1.TransactionRecord
 	3,  // 10: driftproof.internal.v1.SnapshotPart.header:type_name -> driftproof.internal.v1.SnapshotHeader
 	11, // [11:11] is the sub-list for method output_type
 	11, // [11:11] is the sub-list for method input_type
@@ -953,7 +1109,7 @@ func file_internal_wire_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_store_proto_rawDesc), len(file_internal_wire_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
