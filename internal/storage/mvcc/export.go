@@ -59,12 +59,12 @@ func (x *Export) Next() ([]byte, error) {
 	if len(x.ranges) == 0 {
 		return nil, io.EOF
 	}
-	order := &x.reader.engine.exportOrder
+	order, startedAt := &x.reader.engine.exportOrder, x.reader.engine.options.Now()
 	order.beginChunk(x.number)
 	defer order.endChunk(x.number)
 	x.chunk = append(x.chunk[:0], make([]byte, chunkHeaderBytes)...)
 	for len(x.ranges) > 0 && len(x.chunk) < targetChunkBytes {
-		x.reader.urgency = order.getUrgency(x.number)
+		x.reader.urgency = x.getUrgency(startedAt)
 		x.reader.engine.options.Pace(x.reader.urgency)
 		if err := x.appendEntry(x.reader.iterator); err != nil {
 			return nil, x.reader.engine.fail(err)

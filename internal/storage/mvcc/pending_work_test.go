@@ -168,7 +168,7 @@ func TestExportIsDeferrableOnlyWhileAnOlderOneReads(t *testing.T) {
 	f := newFixture(t, eagerOptions)
 	f.writeSparseFiles()
 	f.write(func(batch *Batch) { batch.PutState(makeState(testShard, keyspace.FullSpan(), 2)) })
-	var exports [4]*Export
+	var exports [6]*Export
 	for index := range exports {
 		var err error
 		exports[index], err = f.NewExport(testShard)
@@ -193,4 +193,12 @@ func TestExportIsDeferrableOnlyWhileAnOlderOneReads(t *testing.T) {
 		require.Equal(t, []float64{0}, listUrgencies(exports[0], func() {}))
 	}))
 	require.Equal(t, []float64{0}, listUrgencies(exports[3], func() {}))
+
+	var now time.Time
+	f.options.Now = func() time.Time { return now }
+	f.SetSaturated(true)
+	require.Equal(t, []float64{saturatedExportUrgency}, listUrgencies(exports[4], func() {
+		urgencies := listUrgencies(exports[5], func() { now = now.Add(maxChunkDeferral) })
+		require.Equal(t, []float64{deferrableUrgency, saturatedExportUrgency}, urgencies)
+	}))
 }
