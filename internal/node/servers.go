@@ -68,6 +68,7 @@ func (p *process) createServers() servers {
 		CheckUsable:  p.node.CheckInMajority,
 		GetNodeID:    p.node.GetNodeID,
 		Closing:      p.shutdown.closing,
+		Pauses:       server.StartPauseMonitor(p.shutdown.closing),
 		Account:      p.account,
 		Metrics:      registry,
 		SlowLog:      p.diagnosisService.GetSlowLog(),

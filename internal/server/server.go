@@ -37,6 +37,8 @@ type Config struct {
 	CheckUsable func() error
 	// Closing is closed shortly before the servers stop. HTTP responses then close their connections, and streams end. It may be nil.
 	Closing <-chan struct{}
+	// Pauses may be nil.
+	Pauses *PauseMonitor
 	// GetNodeID selects the node of a profile that names none.
 	GetNodeID func() uint64
 	// Account is required. A node has one.
@@ -72,6 +74,7 @@ func runSession[T any](ctx context.Context, config *Config, timeout time.Duratio
 	if hasMemory {
 		memory.trace.receivedAt = time.Now()
 	}
+	config.Pauses.delayRequest(ctx)
 	if hasMemory && memory.hasLargeRequest && ctx.Err() == nil {
 		// An immediate cancellation would release the memory while copies of the request are still queued for other nodes.
 		delayed, cancel := context.WithCancel(context.WithoutCancel(ctx))

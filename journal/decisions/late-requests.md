@@ -56,9 +56,8 @@ None of these options was built.
 | Keep each key for a day | It only moves the limit, as a longer retention for the tenant already does, and stores 96 times as many records as the default 15 minutes do |
 | Treat `Driftproof-After` as the first attempt, and answer with a code that released programs retry | It does nothing for a request without a session. An idle session would get a 503 from a healthy cluster, and a program that repeats its request unchanged would never succeed |
 | Apply a request only at its second arrival | Two delayed attempts pass it |
-| Check that the connection is still open, or when its data arrived | It sees no delay in a proxy |
 
-So both stay. Refusal is kept for the requests that destroy data, where one late request costs more than the break. What the others can do is within the released contract: a key lasts "at least for the retention period",
+A node can notice only its own delay, and [now does](../bugs/paused-node-applies-abandoned-requests.md). So both stay for other delays. Refusal is kept for the requests that destroy data, where one late request costs more than the break. What the others can do is within the released contract: a key lasts "at least for the retention period",
 and a request with an unknown outcome may take effect later. A caller closes both gaps with one header, and a first attempt of 0 gets it the value.
 
 A request that names its first attempt, and whose outcome is unknown, can still apply within 10 minutes if no other request for its subject follows.

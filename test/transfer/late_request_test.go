@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -165,4 +166,17 @@ func TestLateChangeWithoutAFirstAttemptUndoesNoLaterOne(t *testing.T) {
 	settings, err := f.store.GetSettings(t.Context())
 	require.NoError(t, err)
 	require.EqualValues(knownissue.ExpectFailure(t), 7000, settings.TenantLimits[id])
+}
+
+// Meanwhile the node reads the cancellations of abandoned requests.
+func TestResumedNodeDelaysTheRequestsInItsSockets(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Config{NodeCount: 1})
+	f.createTenant("acme", "key", "0")
+	node := f.Nodes[0]
+	require.NoError(t, node.Pause())
+	resumeAt := time.Now().Add(2 * time.Second)
+	time.AfterFunc(time.Until(resumeAt), func() { _ = node.Resume() }) // After an error, the request times out.
+	harness.Tenant{Name: "acme"}.MakePut("key", "1").RequireSuccess(t, node)
+	require.GreaterOrEqual(t, time.Since(resumeAt), 250*time.Millisecond)
 }
