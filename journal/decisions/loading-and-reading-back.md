@@ -20,6 +20,16 @@ Eight processes on two cores wrote 800,000 keys of 1 KiB to 12 nodes of 256 MiB 
 
 The nodes' cores limit this rig, and its few connections already carry full packets, so it cannot show a gain in loading. Blocks of gets were dropped before any commit.
 
+On separate two-core machines with the fleet's data for each node, one run each:
+
+| | Servers | Loading, s; puts a second a node | Reading back, s | `verify`, s |
+| --- | --- | --- | --- | --- |
+| Before, with very uneven tenants | 60 | 230; 3,100 | 96 | 25 |
+| After, with more even ones | 18 | 61; 12,400 | 24 | 6 |
+
+The runs differ in more than the generator, and the second one's histories had 3.3 million operations each instead of 5.7. Its servers were 64% busy while loading, two thirds of it in the kernel and the tunnel, and refused 30,000 puts.
+The limits of 8.5 and 2.8 s count only the disks, and remain far away.
+
 **`verify`.** A history of 4.7 million keys and 11.2 million operations took 15.5 s on five cores, of which one core decoded for 9.3 s, half of it in a table that shared equal keys.
 With blocks decoded in parallel and no table, it takes 10.7 s and 3.6 s, and 5.6 GB instead of 4.8. The scans remove another two fifths of such a history's records. `--linearizability` takes 23 s.
 
@@ -28,3 +38,8 @@ With blocks decoded in parallel and no table, it takes 10.7 s and 3.6 s, and 5.6
 Nine machines with 6.5 KiB values had a median of 22 ms at their one load machine, and 5 ms in the servers. Over loopback, the same rate and values gave 0.94 ms for a read at the client, and 0.33 ms in the servers.
 The generator took 50 µs of CPU time for an operation, of which 30% were system calls and 15% the scheduler. So neither the client nor the generator has a limit near that load.
 The gap was not reproduced. The remaining suspects are that machine's tunnel at about 85 MB/s, and the time that requests spent in the sockets of two contended servers.
+
+## The client with 432 nodes
+
+The router and its connections sent 12,500 gets a second to 4,000 shards on stub nodes that answered after 8 ms, while 160 leaderships moved each second. On a shared machine, a call took 41 µs of CPU time with 9 nodes, and 63 and 66 µs with 432.
+The client added 0.8 ms at the median, and redirects added 1.3% to the attempts. A third of the time was system calls, one write and one read a call, a fifth the scheduler, and 6% the lookup of the route. Nothing was changed.
