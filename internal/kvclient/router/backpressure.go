@@ -22,7 +22,7 @@ const (
 
 // backpressure keeps the excess of a shard and tenant in the client after CODE_OVERLOADED, since a node must read and decode what it refuses.
 // Requests then pass as fast as the shard answers the tenant, and the others wait for a turn: see suppression.awaitTurn.
-// A refusal may be due to the tenant's rate limit, so it does not affect a request that is exempt from that.
+// A refusal may be due to the tenant's rate limit, so it does not delay the first attempt of a request that is exempt from that.
 type backpressure struct {
 	// slots are indexed by a hash of shard and tenant. Writes have their own, so that a quota of written bytes suppresses no read.
 	slots, writeSlots [1024]suppressionSlot
@@ -60,7 +60,7 @@ func (b *backpressure) getSlot(request *wire.Request) *suppressionSlot {
 }
 
 func (b *backpressure) findSuppression(request *wire.Request) *suppression {
-	if listed := b.getSlot(request).Load(); listed != nil && request.IsRateLimited() {
+	if listed := b.getSlot(request).Load(); listed != nil {
 		for _, s := range *listed {
 			if s.shard == request.ShardId && s.tenant == request.TenantId {
 				return s
@@ -106,7 +106,11 @@ func (b *backpressure) recordResponse(request *wire.Request, response *wire.Resp
 		return nil
 	}
 	// Waiting polls have limits of their own, and a watch backs off by itself.
-	if request.MayWait() || response.IsLockTimeout || !request.IsRateLimited() {
+	if request.MayWait() || response.IsLockTimeout {
+		return nil
+	}
+	// The timestamp of a scan or a multi-get is exempt from rate limits, but waits after it was shed. A prepare must not, since other shards hold its locks.
+	if !request.IsRateLimited() && (!response.IsShed || request.Operation != wire.Operation_OPERATION_READ_TIMESTAMP) {
 		return nil
 	}
 	now := getNow()
@@ -143,7 +147,7 @@ func isLargeWrite(request *wire.Request) bool { return len(request.Value) > batc
 func (b *backpressure) check(request *wire.Request, now time.Time) *suppression {
 	s := b.findSuppression(request)
 	switch {
-	case s == nil || isLargeWrite(request):
+	case s == nil || !request.IsRateLimited() || isLargeWrite(request):
 	case !s.tryPass(now):
 		return s
 	case s.hasEnded(now):

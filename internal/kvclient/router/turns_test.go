@@ -175,6 +175,16 @@ func TestShedRequestWaitsForHalfOfItsTimeoutWithFewAttempts(t *testing.T) {
 	}
 }
 
+func TestShedTimestampReadWaitsButAPrepareDoesNot(t *testing.T) {
+	for operation, expected := range map[wire.Operation]wire.Code{wire.Operation_OPERATION_READ_TIMESTAMP: ok, wire.Operation_OPERATION_PREPARE: overloaded} {
+		runWithFakeTime(t, func(t *testing.T) {
+			router, _ := newTestRouter(playScript(&wire.Response{Code: overloaded, IsShed: true}, &wire.Response{}))
+			require.Equal(t, expected, router.Do(t.Context(), newRequest(operation, "key")).Code)
+			finishLoops()
+		})
+	}
+}
+
 func TestShedRequestEndsWithItsContextOrAShortageOfMemory(t *testing.T) {
 	runWithFakeTime(t, func(t *testing.T) {
 		router, _ := newTestRouter(playScript(&wire.Response{Code: overloaded, Message: "full", IsShed: true}))

@@ -91,7 +91,7 @@ func (s *Store) redirectShedRequest(request *wire.Request) *wire.Response {
 	if replica == nil {
 		return &wire.Response{Code: wire.Code_CODE_REDIRECT}
 	}
-	if status := replica.Status(); status.Leader != 0 && status.Leader != s.config.Node && !request.AllowFollower && request.IsRateLimited() {
+	if status := replica.Status(); status.Leader != 0 && status.Leader != s.config.Node && !request.AllowFollower {
 		return &wire.Response{Code: wire.Code_CODE_REDIRECT, Route: status.Route()}
 	}
 	return nil
