@@ -82,6 +82,7 @@ type nodeEntry struct {
 	utilization placement.Utilization
 	capacity    placement.CapacityMeter
 	slowness    placement.SlownessMeter
+	gain        placement.GainMeter
 	// isFilling is set from the time that the node is empty, dead or leaving until it has its share of the replicas.
 	isFilling bool
 	// lacksRepairTarget is that of the last pass's placement.NodeView.

@@ -28,7 +28,7 @@ type leadershipModel struct {
 	noiseRandom *rand.Rand
 	rateErrors  map[*modelShard]float64
 	syncs       []health.Meter
-	peers       [][]*modelNode
+	sharedLoads []map[uint64]float64
 	// handoverCount counts the transfers of degraded nodes.
 	handoverCount int
 	// rateSum adds up the rates of all steps, and slowRateSum those whose leader was near its capacity or had a queue.
@@ -64,27 +64,48 @@ func makeZipfRates(tenantCount int, keyCount, totalRate float64, random *rand.Ra
 
 // newLeadershipModel has the load and the data of parcel on two-core machines, with about nine shards for each.
 func newLeadershipModel(t *testing.T, zoneSize int, seed uint64) *leadershipModel {
-	m := &leadershipModel{noiseRandom: rand.New(rand.NewPCG(seed, 2)), rateErrors: map[*modelShard]float64{}, syncs: make([]health.Meter, 3*zoneSize)}
 	keyCount := 2e6 * float64(zoneSize)
-	m.timedModel = newTimedModel(t, modelWorkload{
+	m := newTimedModel(t, modelWorkload{
 		zoneSize: zoneSize, shardCount: 4000 * zoneSize / 144, nodeCapacity: 7500, copyContention: 0.5, keyCount: keyCount,
 		hardware: &contendedHardware{
-			processShare: 0.5, maxQueueSeconds: 1.5, idleWriteLatency: 2500 * time.Microsecond, contendedSpeed: 0.3, slowMachineShare: 1.0 / 7, updateHealth: m.updateNoisyHealth,
+			processShare: 0.5, maxQueueSeconds: 1.5, idleWriteLatency: 2500 * time.Microsecond, contendedSpeed: 0.3, slowMachineShare: 1.0 / 7,
 		},
-		computeRateBelow: makeZipfRates(9000, keyCount, 800e3*float64(zoneSize)/144, m.noiseRandom), perturbRate: m.addRateNoise,
+		computeRateBelow: makeZipfRates(9000, keyCount, 800e3*float64(zoneSize)/144, rand.New(rand.NewPCG(seed, 3))),
 	})
 	m.drawContention(rand.New(rand.NewPCG(seed, 1)))
-	m.peers = make([][]*modelNode, len(m.nodes))
+	return addNoise(m, seed)
+}
+
+// addNoise replaces the health and the rates of base, whose machines are contended ones.
+func addNoise(base *timedModel, seed uint64) *leadershipModel {
+	m := &leadershipModel{timedModel: base, noiseRandom: rand.New(rand.NewPCG(seed, 2)), rateErrors: map[*modelShard]float64{}, syncs: make([]health.Meter, len(base.nodes))}
+	m.hardware.updateHealth, m.perturbRate, m.cachesRates = m.updateNoisyHealth, m.addRateNoise, false
+	return m
+}
+
+// updateSharedLoads finds each node's peers, and the rate that it leads with each.
+func (m *leadershipModel) updateSharedLoads() {
+	previous := m.sharedLoads
+	m.sharedLoads = make([]map[uint64]float64, len(m.nodes))
+	for index := range m.sharedLoads {
+		m.sharedLoads[index] = map[uint64]float64{}
+	}
 	for _, shard := range m.shards[1:] {
 		for _, replica := range shard.route.Shard.Replicas {
 			for _, other := range shard.route.Shard.Replicas {
-				if peers, peer := &m.peers[replica.NodeId-1], m.nodes[other.NodeId-1]; other != replica && !slices.Contains(*peers, peer) {
-					*peers = append(*peers, peer)
+				if loads := m.sharedLoads[replica.NodeId-1]; other != replica && !shard.isMerged {
+					if loads[other.NodeId] += 0; replica.NodeId == shard.route.LeaderNodeId {
+						loads[other.NodeId] += shard.rate
+					}
 				}
 			}
 		}
 	}
-	return m
+	for index, loads := range previous {
+		if m.nodes[index].stats.Health.IsDegraded() {
+			m.sharedLoads[index] = loads
+		}
+	}
 }
 
 // addRateNoise adds the drift, and the noise of random arrivals.
@@ -98,6 +119,9 @@ func (m *leadershipModel) addRateNoise(shard *modelShard) float64 {
 // updateNoisyHealth measures the node with the production meter. A degraded node hands its share over to random healthy voters.
 func (m *leadershipModel) updateNoisyHealth(node *modelNode) {
 	index, now := node.member.Id-1, time.Hour+m.elapsed
+	if index == 0 && (m.sharedLoads == nil || m.elapsed%time.Second == 0) {
+		m.updateSharedLoads()
+	}
 	delay := m.hardware.computeDelay(node.demand) / 2
 	if m.noiseRandom.Float64() < (quietStallRate+contendedStallRate*node.contention)*modelStep.Seconds() {
 		delay += time.Duration(m.noiseRandom.ExpFloat64() * float64(meanStallDuration))
@@ -114,9 +138,9 @@ func (m *leadershipModel) updateNoisyHealth(node *modelNode) {
 	if node.queueSeconds >= m.hardware.maxQueueSeconds {
 		sample.Queue = 250 * time.Millisecond
 	}
-	for _, peer := range m.peers[index] {
-		if !peer.isDown {
-			sample.Peers = append(sample.Peers, health.PeerSample{Delay: peer.stats.Health.Delay, Jitter: peer.stats.Health.Jitter})
+	for id, load := range m.sharedLoads[index] {
+		if peer := m.nodes[id-1]; !peer.isDown {
+			sample.Peers = append(sample.Peers, health.PeerSample{Delay: peer.stats.Health.Delay, Jitter: peer.stats.Health.Jitter, SharedLoad: load})
 		}
 	}
 	if node.stats.Health = node.monitor.Update(sample, now); node.stats.Health.IsDegraded() {
@@ -148,6 +172,6 @@ func TestLeadershipsRestOnAContendedFleet(t *testing.T) {
 	m := newLeadershipModel(t, 20, 1)
 	totals := m.run(8 * time.Minute)
 	t.Logf("%.2f%% slow, %.4f%% refused, %d handovers, actions %v", 100*m.slowRateSum/m.rateSum, 100*totals.refusedCount/totals.requestCount, m.handoverCount, totals.actionCounts)
-	require.Less(t, m.handoverCount+totals.actionCounts[wire.Operation_OPERATION_TRANSFER_LEADER], 5*len(m.shards))
+	require.Less(t, m.handoverCount+totals.actionCounts[wire.Operation_OPERATION_TRANSFER_LEADER], 5*len(m.shards)/2)
 	require.Less(t, m.slowRateSum/m.rateSum, 0.05)
 }

@@ -83,6 +83,7 @@ func (p *placer) markPending(actions []placement.Action, now time.Time) {
 			p.additions[addition{shard: planned.Descriptor.ID(), generation: planned.Descriptor.Generation, node: planned.Add}] = now
 		case wire.Operation_OPERATION_TRANSFER_LEADER:
 			entry.transferredAt = now
+			c.nodesByID[planned.Add].gain.AddTransfer(entry.load.Rate, now)
 		case wire.Operation_OPERATION_MERGE:
 			// An aborted merge is repeated only after Policy.MergeDelay.
 			entry.activeAt = now

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/cluster/placement"
 	"github.com/driftproof/driftproof/internal/cluster/reporting"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -93,6 +94,9 @@ func (c *cluster) recordReport(entry *nodeEntry, report *wire.NodeReport, now ti
 	}
 	if entry.silentFor >= c.repairDelay/2 {
 		entry.returnedAt = now
+	}
+	if entry.report.GetCatchingUp() && !report.CatchingUp { // Its speed beside the copies says nothing about the load that it can lead now.
+		entry.capacity, entry.slowness = placement.CapacityMeter{}, placement.SlownessMeter{}
 	}
 	entry.liveUntil, entry.silentFor = now.Add(computeNodeTimeout(c.getMinReportInterval())), 0
 	entry.report = &wire.NodeReport{

@@ -17,6 +17,8 @@ import (
 const (
 	// settleDelay is how long a node must have been live with a healthy clock before it takes part in balancing.
 	settleDelay = 5 * time.Second
+	// warmUpDuration is how long a node that has returned from a long silence gains leaderships gradually.
+	warmUpDuration = 2 * time.Minute
 	// fullDiskDelay is how long a node must have been full before its replicas are replaced.
 	fullDiskDelay = 15 * time.Second
 	// startTimeout is how long a repair waits for the first report of its best target.
@@ -62,6 +64,9 @@ func (p *placer) buildNodeView(n *nodeEntry, now time.Time) placement.NodeView {
 		view.ReservedBytes = view.AvailableBytes - measureSpareBytes(n.report.Metrics.GetDisk())
 		view.Utilization = math.Round(n.utilization.Process*utilizationSteps) / utilizationSteps
 		view.Capacity, view.Slowness = n.capacity.GetCapacity(now), n.slowness.GetSlowness()
+		if view.IsWarmingUp = now.Sub(n.returnedAt) < warmUpDuration; view.IsWarmingUp {
+			view.GainedRate = n.gain.GetGainedRate(now)
+		}
 		view.HasLastingFullDisk = view.IsDiskFull && n.fullFor >= fullDiskDelay
 		view.IsSettled = n.report.ClockHealthy && n.healthyFor >= settleDelay
 	case n.isRetired:

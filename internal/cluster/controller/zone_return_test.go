@@ -33,3 +33,23 @@ func TestRepairWaitsForTheOtherNodesOfAReturningZone(t *testing.T) {
 	sendReports(t, c, returnedAt.Add(25*time.Second), reports[0])
 	require.Equal(t, placement.NodeDead, getState(true, 26*time.Second), "a node that keeps crashing delayed the repair")
 }
+
+func TestCongestionDuringACatchUpIsForgottenAtItsEnd(t *testing.T) {
+	plan := makePlan(t, 3, 1, 1, 1)
+	c, reports, now := loadPlan(plan, 1), makeReports(plan), startTime
+	c.nodes[0].silentFor = c.repairDelay
+	reports[0].CatchingUp, reports[0].Metrics = true, makeWriteMetrics(time.Second)
+	reports[0].Metrics.OperationRate = 1000
+	for range 10 {
+		now = now.Add(time.Second)
+		sendReports(t, c, now, reports...)
+		newPlacer(c).preparePass(now, time.Second)
+	}
+	view := newPlacer(c).buildNodeViews(now)[0]
+	require.True(t, view.IsWarmingUp)
+	require.Positive(t, min(view.Capacity, view.Slowness))
+	reports[0].CatchingUp = false
+	sendReports(t, c, now, reports...)
+	view = newPlacer(c).buildNodeViews(now)[0]
+	require.Zero(t, max(view.Capacity, view.Slowness))
+}

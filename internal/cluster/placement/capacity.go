@@ -11,6 +11,8 @@ const (
 	congestionDelay = 1500 * time.Millisecond
 	// capacityShare is the part of the rate that a congested node serves, and is expected to sustain.
 	capacityShare = 0.75
+	// Balancing fills a node to refillShare of its capacity, or the noise of the rates would make relieveLeader undo it.
+	refillShare = 0.85
 	// minSpeed bounds the load that a replica set loses through a measurement during a stall.
 	minSpeed = 0.25
 	// A capacity doubles in capacityDoublingTime, in steps of capacityStep, because the cause of a congestion may end. It expires after capacityLifetime.
@@ -77,14 +79,14 @@ func (p *planner) computeCapacityShare(node *nodeLoad, addedRate float64) float6
 }
 
 func (p *planner) hasCapacity(node *nodeLoad, addedRate float64) bool {
-	return p.computeCapacityShare(node, addedRate) <= 1
+	return p.computeCapacityShare(node, addedRate) <= refillShare
 }
 
-// relieveLeader plans a transfer from a node that leads more than its capacity, and reports whether there was one. It ignores the
+// relieveLeader plans a transfer from a busy node that leads more than its capacity, and reports whether there was one. It ignores the
 // cooldown, because the leadership cannot return. A target may exceed its own capacity only by far less than source does.
 func (p *planner) relieveLeader(source *nodeLoad) bool {
 	sourceShare := p.computeCapacityShare(source, 0)
-	if sourceShare <= 1 {
+	if sourceShare <= 1 || source.Utilization <= relievedUtilization {
 		return false
 	}
 	excessRate := source.leaderRate * (1 - 1/sourceShare)

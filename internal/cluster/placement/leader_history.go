@@ -17,6 +17,8 @@ const (
 	// slownessPeriod is the memory of a SlownessMeter. The planner sees it in slownessSteps, so that its decay causes few passes.
 	slownessPeriod = 2 * time.Minute
 	slownessSteps  = 32
+	// gainPeriod is the memory of a GainMeter, and about the delay of a node's metrics.
+	gainPeriod = 2 * time.Second
 )
 
 // RateAverage is the lasting rate of a shard. The zero value has no sample.
@@ -62,6 +64,22 @@ func (m *SlownessMeter) AddSample(isSlow bool, elapsed time.Duration) {
 // GetSlowness returns NodeView.Slowness.
 func (m *SlownessMeter) GetSlowness() float64 {
 	return math.Floor(m.share*slownessSteps) / slownessSteps
+}
+
+// GainMeter measures the load that balancing has recently given to a node.
+type GainMeter struct {
+	rate     float64
+	gainedAt time.Time
+}
+
+// AddTransfer adds a shard with rate.
+func (m *GainMeter) AddTransfer(rate float64, now time.Time) {
+	m.rate, m.gainedAt = m.GetGainedRate(now)+rate, now
+}
+
+// GetGainedRate returns NodeView.GainedRate.
+func (m *GainMeter) GetGainedRate(now time.Time) float64 {
+	return math.Floor(m.rate * math.Exp(-now.Sub(m.gainedAt).Seconds()/gainPeriod.Seconds()))
 }
 
 // isOnProbation reports whether the node has recently been slow for over twice as long as source, which is not busy and so can keep its leaderships.

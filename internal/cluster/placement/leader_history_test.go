@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/driftproof/driftproof/internal/wire"
 )
 
 func TestRateAverageFollowsOnlyALastingChange(t *testing.T) {
@@ -60,4 +62,48 @@ func TestRecentlySlowNodeGetsLeadershipsOnlyFromBusyOrEquallySlowNodes(t *testin
 		meter.AddSample(false, time.Second)
 	}
 	require.InDelta(t, 10, countLeaderships(func(*NodeView) {}), 3)
+}
+
+func TestCapacityHasHysteresis(t *testing.T) {
+	m := newEvenLoadModel(t, 1)
+	m.Nodes[0].Capacity, m.Nodes[0].Utilization = 0.45, 0.5
+	require.Empty(t, m.plan(), "a node that is no longer busy keeps its leaderships")
+	m.Nodes[0].Utilization = 1
+	m.converge(t)
+	m.Nodes[0].Capacity = 0.55
+	require.Empty(t, m.plan(), "a fifth shard would leave no margin")
+	m.Nodes[0].Capacity = 0.6
+	require.Len(t, m.plan(), 1)
+}
+
+func TestColdShardsStayWithABusyLeader(t *testing.T) {
+	m := newEvenLoadModel(t, 1)
+	hotCount := 0
+	for index := range m.Shards[1:] {
+		shard := &m.Shards[index+1]
+		if shard.Load.Rate = 5; shard.Leader == 1 && hotCount < 4 {
+			shard.Load.Rate, shard.WasTransferred = 1000, true
+			hotCount++
+		}
+	}
+	for _, planned := range m.plan() {
+		require.NotEqual(t, wire.Operation_OPERATION_TRANSFER_LEADER, planned.Operation)
+	}
+}
+
+func TestReturnedNodeGainsLeadershipsGradually(t *testing.T) {
+	m, now := newModelAfterOutage(t), time.Unix(0, 0)
+	m.Nodes[0].IsWarmingUp = true
+	var meter GainMeter
+	var leaderCounts []int
+	for range 10 {
+		previousCount := m.countLeaders()[0]
+		m.Nodes[0].GainedRate = meter.GetGainedRate(now)
+		m.applyPass(t)
+		meter.AddTransfer(1000*float64(m.countLeaders()[0]-previousCount), now)
+		leaderCounts, now = append(leaderCounts, m.countLeaders()[0]), now.Add(time.Second)
+	}
+	require.Equal(t, 3, leaderCounts[0])
+	require.LessOrEqual(t, leaderCounts[2], 6)
+	require.GreaterOrEqual(t, leaderCounts[9], 7)
 }

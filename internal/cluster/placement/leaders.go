@@ -14,6 +14,10 @@ const (
 	// leaderCountPasses raises that bound for the balancing of leader counts, so that a restarted node regains most of its
 	// leaderships in about this many passes however many shards it has. See journal/bugs/slow-leader-count-balancing.md.
 	leaderCountPasses = 24
+	// A shard with less than the tolerance or its leader's mean shard, divided by minGainDivisor, is worth a transfer only under overload.
+	minGainDivisor = 4
+	// A node that is warming up gains rampShare of the mean load, and no more until its reports can show the effect.
+	rampShare = 0.25
 )
 
 // findSuccessor returns the voter with the least load among those that can lead, are not leaving the shard and are not excluded, or nil.
@@ -68,6 +72,7 @@ func (p *planner) transferLeader(shard *ShardView, target *nodeLoad) {
 
 // rebalanceLeader is transferLeader with an Action.Reason.
 func (p *planner) rebalanceLeader(shard *ShardView, target *nodeLoad, reason string) {
+	target.GainedRate += shard.Load.Rate
 	p.transferLeader(shard, target)
 	p.actions[len(p.actions)-1].Reason = reason
 }
@@ -160,7 +165,13 @@ func (p *planner) shedLeaderLoad(source *nodeLoad) bool {
 			}
 			meanRate, lastingMeanRate := p.computeMeanLeaderRates(shard)
 			tolerance := source.getRateTolerance(meanRate)
+			if !shard.Nodes.IsOverloaded && shard.Load.Rate < min(tolerance, source.leaderRate/float64(source.leaderCount))/minGainDivisor {
+				continue
+			}
 			for _, target := range shard.members {
+				if target.IsWarmingUp && target.GainedRate >= rampShare*meanRate && !shard.Nodes.IsOverloaded {
+					continue
+				}
 				if !isUneven(source.leaderRate, target.leaderRate, meanRate, tolerance) ||
 					!isUneven(source.getLastingRate(), target.getLastingRate(), lastingMeanRate, tolerance) || !p.canTransfer(shard, source, target, maxNodeTransfers) {
 					continue

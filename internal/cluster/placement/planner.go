@@ -51,6 +51,9 @@ type NodeView struct {
 	Capacity float64
 	// 0 <= Slowness <= 1 is that of its SlownessMeter.
 	Slowness float64
+	// IsWarmingUp is set for a while after a long silence, when the node's caches are cold. GainedRate is then that of its GainMeter.
+	IsWarmingUp bool
+	GainedRate  float64
 	// AvailableBytes is the disk space left, or 0 if that is unknown.
 	AvailableBytes uint64
 	// ReservedBytes is the part of it that new replicas may not use.
