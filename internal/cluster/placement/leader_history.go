@@ -17,6 +17,8 @@ const (
 	// slownessPeriod is the memory of a SlownessMeter. The planner sees it in slownessSteps, so that its decay causes few passes.
 	slownessPeriod = 2 * time.Minute
 	slownessSteps  = 32
+	// A slowness of longSlowness may already include the node's own hold, so no probation follows it. Both together then last under ten minutes.
+	longSlowness = 3 * time.Minute
 	// gainPeriod is the memory of a GainMeter, and about the delay of a node's metrics.
 	gainPeriod = 2 * time.Second
 )
@@ -51,13 +53,22 @@ func (a *RateAverage) GetTransientRate(rate float64, nodes ReplicaSetLoad) float
 
 // SlownessMeter measures the share of the recent time in which a node was degraded or congested.
 // A node that leads nothing looks healthy, so only that share predicts whether it would keep leaderships.
-type SlownessMeter struct{ share float64 }
+type SlownessMeter struct {
+	share float64
+	// slowFor is the duration of the present slowness.
+	slowFor time.Duration
+}
 
 // AddSample adds elapsed, in which the node was slow or was not.
 func (m *SlownessMeter) AddSample(isSlow bool, elapsed time.Duration) {
 	weight := min(1, float64(elapsed)/float64(slownessPeriod))
-	if m.share -= weight * m.share; isSlow {
-		m.share += weight
+	switch {
+	case isSlow:
+		m.share, m.slowFor = m.share+weight*(1-m.share), m.slowFor+elapsed
+	case m.slowFor >= longSlowness:
+		*m = SlownessMeter{}
+	default:
+		m.share, m.slowFor = m.share-weight*m.share, 0
 	}
 }
 

@@ -107,3 +107,13 @@ func TestReturnedNodeGainsLeadershipsGradually(t *testing.T) {
 	require.LessOrEqual(t, leaderCounts[2], 6)
 	require.GreaterOrEqual(t, leaderCounts[9], 7)
 }
+
+func TestHoldAndProbationLastUnderTenMinutes(t *testing.T) {
+	for hold := 4 * time.Second; hold <= 10*time.Minute; hold += 4 * time.Second {
+		meter, elapsed := SlownessMeter{share: 1}, time.Duration(0)
+		for ; elapsed < hold || meter.GetSlowness() > 0; elapsed += time.Second {
+			meter.AddSample(elapsed < hold, time.Second)
+		}
+		require.LessOrEqual(t, elapsed, 10*time.Minute+time.Second, "hold %v", hold)
+	}
+}

@@ -114,7 +114,7 @@ func (n *nodeLoad) acceptsCaughtUpShards() bool {
 // A target that is catching up relieves a busy source of each shard as it catches up. That source has ever more
 // entries to send to it, and would otherwise have no capacity left for the remaining copies.
 func (p *planner) canTransfer(shard *ShardView, source, target *nodeLoad, maxTransferCount int) bool {
-	if !target.acceptsCaughtUpShards() || target.isOnProbation(&source.NodeView) || shard.wasRefusedBy(target) || (target.DelaysWrites && !source.DelaysWrites) ||
+	if !target.acceptsCaughtUpShards() || shard.wasRefusedBy(target) || (target.DelaysWrites && !source.DelaysWrites) ||
 		target.Utilization > max(busyUtilization, source.Utilization) || max(source.transferCount, target.transferCount) >= maxTransferCount {
 		return false
 	}
@@ -169,7 +169,7 @@ func (p *planner) shedLeaderLoad(source *nodeLoad) bool {
 				continue
 			}
 			for _, target := range shard.members {
-				if target.IsWarmingUp && target.GainedRate >= rampShare*meanRate && !shard.Nodes.IsOverloaded {
+				if target.isOnProbation(&source.NodeView) || (target.IsWarmingUp && target.GainedRate >= rampShare*meanRate && !shard.Nodes.IsOverloaded) {
 					continue
 				}
 				if !isUneven(source.leaderRate, target.leaderRate, meanRate, tolerance) ||
@@ -219,8 +219,7 @@ func (p *planner) balanceLeaderCount(shard *ShardView, candidates []*nodeLoad) {
 	var target *nodeLoad
 	for _, node := range candidates {
 		staysLowLoad := node.leaderRate+shard.Load.Rate < 0.8*p.Policy.GetLowLoadRate()
-		if staysLowLoad && node.acceptsLeaderships() && !node.isOnProbation(&source.NodeView) && !shard.wasRefusedBy(node) &&
-			(target == nil || node.leaderCount < target.leaderCount) {
+		if staysLowLoad && node.acceptsLeaderships() && !shard.wasRefusedBy(node) && (target == nil || node.leaderCount < target.leaderCount) {
 			target = node
 		}
 	}
