@@ -20,6 +20,8 @@ For the remaining 10 s it had 0 to 15,000 successes a second, with a median of a
 | With the waits | 5 s | Normal after 5 s, with refusals of relays meanwhile |
 | With the watchdog's change too | 5 s | Normal after 6 s, without such refusals. The program stayed at two full cores until then |
 
+With one of 16 tenants at a rate limit and its callers retrying at once, the others' 9,400 calls a second were served at 8,200 to 10,400 before, and at 9,400 to 9,600 after. Such callers still take all idle CPU time.
+
 **Test.** `TestCallersThatRetryAtOnceArePaced`. The watchdog's change depends on the Go scheduler's order, and has no deterministic test.
 
 **Cost.** See the decision. A client that is short of CPU notices a silent node later.

@@ -20,15 +20,14 @@ Eight processes on two cores wrote 800,000 keys of 1 KiB to 12 nodes of 256 MiB 
 
 The nodes' cores limit this rig, and its few connections already carry full packets, so it cannot show a gain in loading. Blocks of gets were dropped before any commit.
 
-On separate two-core machines with the fleet's data for each node, one run each:
+On 60 two-core machines with the fleet's data for each node and 18 load machines, one run each. The nodes of the second run had other changes too.
 
-| | Servers | Loading, s; puts a second a node | Reading back, s | `verify`, s |
-| --- | --- | --- | --- | --- |
-| Before, with very uneven tenants | 60 | 230; 3,100 | 96 | 25 |
-| After, with more even ones | 18 | 61; 12,400 | 24 | 6 |
+| | Loading, s | Puts a second a node; refusals | Reading back, s | `verify`, s | Operations in all histories |
+| --- | --- | --- | --- | --- | --- |
+| Before | 230 | 3,100; 0 | 96 | 25 | 102 million |
+| After | 89 | 8,500; 611,000, which the router repeated | 24 | 13 | 61 million |
 
-The runs differ in more than the generator, and the second one's histories had 3.3 million operations each instead of 5.7. Its servers were 64% busy while loading, two thirds of it in the kernel and the tunnel, and refused 30,000 puts.
-The limits of 8.5 and 2.8 s count only the disks, and remain far away.
+The servers were then 74% busy while loading, two thirds of it in the kernel and the tunnel. The limits of 8.5 and 2.8 s count only the disks, and remain far away.
 
 **`verify`.** A history of 4.7 million keys and 11.2 million operations took 15.5 s on five cores, of which one core decoded for 9.3 s, half of it in a table that shared equal keys.
 With blocks decoded in parallel and no table, it takes 10.7 s and 3.6 s, and 5.6 GB instead of 4.8. The scans remove another two fifths of such a history's records. `--linearizability` takes 23 s.

@@ -45,6 +45,8 @@ Three one-core nodes in memory, on a shared machine with a load average of 30 to
 
 At 220,000 a second without the busy loops, the generator's four cores were the limit. It got 101, 58 and 89 thousand a second before, and 68, 60 and 72 after.
 
+**The 60 machines again,** with this and other changes, one run. None of 24.4 million operations failed, where 834,000 had been refused. The nodes shed only about 1,000 requests, all during the faults, so most of that gain is from the other changes.
+
 ## Costs
 
 - An overload now begins with seconds of latency instead of refusals, and the caller holds those calls' memory. In the runs above, the median was back below 200 ms after 6 to 7 s.
