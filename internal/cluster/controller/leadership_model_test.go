@@ -175,3 +175,20 @@ func TestLeadershipsRestOnAContendedFleet(t *testing.T) {
 	require.Less(t, m.handoverCount+totals.actionCounts[wire.Operation_OPERATION_TRANSFER_LEADER], 5*len(m.shards)/2)
 	require.Less(t, m.slowRateSum/m.rateSum, 0.05)
 }
+
+// One shard has a third of the requests, so the nodes' leader counts are uneven when the load pauses.
+func TestPauseOfTheLoadMovesNoLeadership(t *testing.T) {
+	const keyCount, loadSeconds = 30e3, 60
+	m := newTimedModel(t, modelWorkload{
+		zoneSize: 1, shardCount: 30, nodeCapacity: 10_000, keyCount: keyCount,
+		computeRateBelow: func(number, seconds float64) float64 {
+			if seconds >= loadSeconds {
+				return 0
+			}
+			return 1000*min(1, number/(keyCount/30)) + 2000*min(1, number/keyCount)
+		},
+	})
+	m.run(loadSeconds * time.Second)
+	require.Zero(t, m.run(50 * time.Second).actionCounts[wire.Operation_OPERATION_TRANSFER_LEADER])
+	require.Positive(t, m.run(30 * time.Second).actionCounts[wire.Operation_OPERATION_TRANSFER_LEADER])
+}

@@ -22,6 +22,8 @@ const (
 	idlePlanInterval = 5 * time.Second
 	// utilizationPeriod is that of a node's average.
 	utilizationPeriod = time.Second
+	// A load that has ended is expected back for as long as it lasted, and for at most maxLoadPause.
+	maxLoadPause = 2 * time.Minute
 )
 
 // placer runs the planner on a cluster: it decides when a pass is due, builds its input and records its actions. It does no I/O.
@@ -33,6 +35,8 @@ type placer struct {
 	// The last pass saw plannedNodes. One task uses these.
 	plannedNodes []placement.NodeView
 	plannedAt    time.Time
+	// loadedFor grows while the cluster has load, and falls while it has little.
+	loadedFor time.Duration
 	// additions holds the time of each request that may be unresolved. The cluster's mutex guards it.
 	additions map[addition]time.Time
 }
@@ -104,6 +108,11 @@ func (p *placer) preparePass(now time.Time, elapsed time.Duration) (input placem
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	liveCount := c.measureNodes(now, elapsed)
+	if c.meanRate >= c.policy.GetLowLoadRate() {
+		p.loadedFor = min(p.loadedFor+elapsed, maxLoadPause)
+	} else {
+		p.loadedFor = max(p.loadedFor-elapsed, 0)
+	}
 	for _, entry := range c.nodes {
 		if entry.isLive(now) {
 			entry.healthyFor += elapsed

@@ -102,7 +102,7 @@ func (p *placer) buildInput(nodes []placement.NodeView, now time.Time) placement
 	}
 	settings := p.settings.Load()
 	return placement.Input{
-		Policy: p.cluster.policy, Nodes: nodes, Shards: shards, CaughtUpShards: caughtUpShards,
+		Policy: p.cluster.policy, Nodes: nodes, Shards: shards, CaughtUpShards: caughtUpShards, ExpectsLoad: p.loadedFor > 0,
 		LastInitialShard: p.lastInitialShard, IsBalancingPaused: settings.GetBalancingPaused(), Boundaries: placement.ListBoundaries(settings),
 	}
 }

@@ -85,7 +85,7 @@ func (p *planner) balanceLeaders() {
 			isShedding = p.shedLeaderLoad(source)
 		}
 	}
-	if p.meanRate < p.Policy.GetLowLoadRate() {
+	if p.meanRate < p.Policy.GetLowLoadRate() && !p.ExpectsLoad {
 		// Returning shards to their first replica comes first, which restores the layout of the bootstrap plan.
 		p.visitReadyShards(func(shard *ShardView) { p.balanceLeaderCount(shard, shard.members[:1]) })
 		p.visitReadyShards(func(shard *ShardView) { p.balanceLeaderCount(shard, shard.members) })

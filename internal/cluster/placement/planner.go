@@ -138,6 +138,8 @@ type Input struct {
 	LastInitialShard keyspace.ShardID
 	// Boundaries are the keys at which a shard must start, in order.
 	Boundaries []keyspace.Key
+	// ExpectsLoad is set for a while after a load has ended. The leaderships then stay as they were balanced for it.
+	ExpectsLoad bool
 	// IsBalancingPaused leaves only drains, repairs, splits for size and at Boundaries, and the rest of the moves in progress.
 	IsBalancingPaused bool
 }
