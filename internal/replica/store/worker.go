@@ -52,6 +52,7 @@ type worker struct {
 	// Unless takesWrites is set, writes join deferredWrites, and messages defers the appends.
 	takesWrites    bool
 	deferredWrites []*shard.Call
+	pause          writePause
 	slots          map[keyspace.ShardID]*slot
 	// ordered holds the same slots, in order of creation.
 	ordered []*slot
@@ -152,10 +153,8 @@ func (w *worker) runCycle() {
 		w.closeReplicas(inbox)
 		return
 	}
-	w.dispatchInbox(inbox, isWriteRound)
-	if w.messages.hasDeferred() || len(w.deferredWrites) > 0 {
-		w.trigger.Fire()
-	}
+	w.dispatchInbox(inbox, isWriteRound && !w.isPaused())
+	w.scheduleDeferredWrites()
 	w.spareInbox = slices.Delete(inbox, 0, len(inbox))
 	w.tickPacer.beginCycle(&w.prober, &w.conditions)
 	if w.isTickDue.Swap(false) {
@@ -184,9 +183,7 @@ func (w *worker) runCycle() {
 	if w.isIdle.Store(isIdle); !isIdle {
 		w.store.ticker.start()
 	}
-	if writeDelay > 0 {
-		_ = w.store.config.Runtime.Sleep(w.store.ctx, writeDelay) // The next cycle sees a cancellation.
-	}
+	w.delayWrites(writeDelay)
 }
 
 // dispatchInbox takes a round's writes last, so that the responses to the confirmed reads do not wait for them. Neither do the probes and
