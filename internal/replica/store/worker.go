@@ -52,7 +52,6 @@ type worker struct {
 	// Unless takesWrites is set, writes join deferredWrites, and messages defers the appends.
 	takesWrites    bool
 	deferredWrites []*shard.Call
-	pause          writePause
 	slots          map[keyspace.ShardID]*slot
 	// ordered holds the same slots, in order of creation.
 	ordered []*slot
@@ -153,8 +152,10 @@ func (w *worker) runCycle() {
 		w.closeReplicas(inbox)
 		return
 	}
-	w.dispatchInbox(inbox, isWriteRound && !w.isPaused())
-	w.scheduleDeferredWrites()
+	w.dispatchInbox(inbox, isWriteRound)
+	if w.messages.hasDeferred() || len(w.deferredWrites) > 0 {
+		w.trigger.Fire()
+	}
 	w.spareInbox = slices.Delete(inbox, 0, len(inbox))
 	w.tickPacer.beginCycle(&w.prober, &w.conditions)
 	if w.isTickDue.Swap(false) {
@@ -183,7 +184,9 @@ func (w *worker) runCycle() {
 	if w.isIdle.Store(isIdle); !isIdle {
 		w.store.ticker.start()
 	}
-	w.delayWrites(writeDelay)
+	if writeDelay > 0 {
+		_ = w.store.config.Runtime.Sleep(w.store.ctx, writeDelay) // The next cycle sees a cancellation.
+	}
 }
 
 // dispatchInbox takes a round's writes last, so that the responses to the confirmed reads do not wait for them. Neither do the probes and
