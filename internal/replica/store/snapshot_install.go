@@ -134,11 +134,22 @@ func (w *worker) reopenWithCommit(slot *slot, state *wire.ShardState, index uint
 
 func (r *snapshotReceiver) writeSnapshot(plan installation, t *transfer) error {
 	s := r.store
+	// The absorbed replica is open until the snapshot is durable, and would meanwhile show a batch's keys as its own.
+	if plan.absorbed != 0 {
+		if err := t.staged.StageTables(); err != nil {
+			return err
+		}
+	}
+	flush := s.config.Engine.Flush
+	if t.staged.IsBatched() {
+		flush = func() error { return r.flushBatch(t) }
+	}
 	if plan.isStateOnly {
 		batch := s.config.Engine.NewBatch()
 		batch.PutState(t.header.State)
 		batch.PutLineages(t.header.State.Shard.ID(), t.header.Lineages)
-		return errors.Join(batch.Commit(), s.config.Engine.Flush())
+		t.staged.Abort()
+		return errors.Join(batch.Commit(), flush())
 	}
 	span := t.header.State.Shard.Span()
 	if plan.kept != nil {
@@ -146,10 +157,6 @@ func (r *snapshotReceiver) writeSnapshot(plan installation, t *transfer) error {
 	}
 	if err := s.addOrphanedSpans(plan.kept); err != nil {
 		return err
-	}
-	flush := s.config.Engine.Flush
-	if t.staged.IsBatched() {
-		flush = func() error { return r.flushBatch(t) }
 	}
 	if err := t.staged.InstallWithFlush(plan.span, flush); err != nil {
 		return err

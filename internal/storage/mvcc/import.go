@@ -278,6 +278,16 @@ func (i *Import) Finish() error {
 	})
 }
 
+// StageTables follows Finish, and moves a batched import to tables. Its installation is then durable before it is visible.
+func (i *Import) StageTables() error {
+	return i.runStep(phaseStaged, func() error {
+		if !i.IsBatched() {
+			return nil
+		}
+		return errors.Join(i.tables.convertBatchToTables(), i.tables.finishRange())
+	})
+}
+
 // Install atomically and durably replaces the data in the shard's span, and its state, fences and holds.
 // It also clears the part of replaced, a span with the same start, that lies beyond the shard's end.
 //

@@ -104,6 +104,20 @@ func TestCrashBeforeTheFlushOfABatchedImportKeepsTheOldShard(t *testing.T) {
 	target.requireContent(oldShard, oldChunks)
 }
 
+func TestBatchedImportMovesToTablesAfterFinish(t *testing.T) {
+	t.Parallel()
+	source, target := newFixture(t, Options{}), newFixture(t, Options{ManualFlush: true})
+	source.fillShard(2, 10, 2, 1000)
+	target.fillShard(1, 10, 1, 1000)
+	shard, chunks := source.exportShard(testShard)
+	staged := target.stageBatch(shard, chunks)
+	require.NoError(t, staged.StageTables())
+	require.NoError(t, staged.Install(testSpan))
+	require.Positive(t, target.Metrics().Ingest.Count)
+	target.crash()
+	target.requireContent(shard, chunks)
+}
+
 func TestOpenRemovesStagedFiles(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, Options{})
