@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -80,15 +81,11 @@ func (p *partPipeline) sendPart(part *wire.SnapshotPart) error {
 func (p *partPipeline) runCall(call *partCall) {
 	s := p.store
 	startedAt := s.ReadMonotonic()
-	ctx, cancel := s.config.Runtime.WithTimeout(p.ctx, s.receiver.partTimeout.getDuration(snapshotPartTimeout, startedAt))
-	defer cancel()
-	payload, err := s.config.Network.Call(ctx, p.to, call.frame)
-	now := s.ReadMonotonic()
-	s.receiver.partTimeout.recordPart(now-startedAt, now)
+	payload, err := s.config.Network.Call(p.ctx, p.to, call.frame)
 	if err = errors.Join(err, call.answer.UnmarshalVT(payload)); err == nil && call.answer.IsDeferred {
 		err = errSnapshotDeferred
 	}
-	call.err, call.duration = err, now-startedAt
+	call.err, call.duration = err, s.ReadMonotonic()-startedAt
 	call.isFinished.Store(true)
 	call.finished.Set()
 }
@@ -103,13 +100,24 @@ func (p *partPipeline) waitForCalls(remainingCount int) error {
 	return nil
 }
 
+// waitForCall times only the wait for the oldest call, so a receiver that becomes slow need not stage a whole window within one timeout.
+func (p *partPipeline) waitForCall(call *partCall) error {
+	s := p.store
+	startedAt := s.ReadMonotonic()
+	ctx, cancel := s.config.Runtime.WithTimeout(p.ctx, s.receiver.partTimeout.getDuration(snapshotPartTimeout, startedAt))
+	defer cancel()
+	err := call.finished.Wait(ctx)
+	now := s.ReadMonotonic()
+	if s.receiver.partTimeout.recordPart(now-startedAt, now); err != nil {
+		return fmt.Errorf("node %d has not answered part %d: %w", p.to, p.answeredCount, err)
+	}
+	return call.err
+}
+
 func (p *partPipeline) finishOldestCall() error {
 	call := p.calls[0]
-	if err := call.finished.Wait(p.ctx); err != nil {
+	if err := p.waitForCall(call); err != nil {
 		return err
-	}
-	if call.err != nil {
-		return call.err
 	}
 	p.calls[0] = nil
 	p.calls, p.inFlightBytes, p.spareFrame = p.calls[1:], p.inFlightBytes-len(call.frame), call.frame

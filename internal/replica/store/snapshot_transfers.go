@@ -62,10 +62,8 @@ func (r *snapshotReceiver) acquire(part *wire.SnapshotPart) *transfer {
 	if turn == nil {
 		return t
 	}
-	s := r.store
-	ctx, cancel := s.config.Runtime.WithTimeout(s.ctx, r.partTimeout.getDuration(snapshotPartTimeout, s.ReadMonotonic()))
-	defer cancel()
-	if turn.Wait(ctx) != nil {
+	// abortIdle ends the wait if an earlier part is lost.
+	if turn.Wait(r.store.ctx) != nil {
 		return nil
 	}
 	t, _ = r.tryAcquire(part)

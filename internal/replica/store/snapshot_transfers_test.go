@@ -135,3 +135,16 @@ func TestOnlyAVotersSnapshotDelaysTheCatchUp(t *testing.T) {
 		}
 	})
 }
+
+func TestEarlyPartWaitsWhileItsTransferAdvances(t *testing.T) {
+	runWithStore(t, func(f *storeFixture) {
+		parts := f.exportLargeShard()
+		require.NoError(f, <-f.startPart(parts[0]))
+		result := f.startPart(parts[5])
+		for _, part := range parts[1:5] {
+			f.runUnlocked(func() { time.Sleep(transferIdleTimeout - time.Second) })
+			require.NoError(f, <-f.startPart(part))
+		}
+		require.NoError(f, <-result)
+	})
+}
