@@ -107,7 +107,10 @@ func TestSmallSnapshotIsAcknowledgedOnlyAfterASpacedFlush(t *testing.T) {
 			if index > 0 {
 				require.Empty(f, result, "the snapshot has not waited for its flush")
 				require.Nil(f, f.store.registry.get(testShard), "the replica has opened before its state is durable")
-				require.Zero(f, f.store.receiver.countStaging())
+				f.store.receiver.mutex.Lock()
+				stagingCount := f.store.receiver.countStaging()
+				f.store.receiver.mutex.Unlock()
+				require.Zero(f, stagingCount)
 			}
 			f.runUnlocked(func() { require.NoError(f, <-result) })
 			require.Equal(f, delay, time.Since(startedAt))
