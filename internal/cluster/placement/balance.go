@@ -25,7 +25,7 @@ func (w *weights) add(other weights, factor float64) {
 const (
 	// baseSizeDivisor sets the weight of an empty replica, as a fraction of Policy.SplitBytes.
 	baseSizeDivisor = 8
-	// minBaseSize exceeds the error of a size estimate, which counts whole blocks.
+	// minBaseSize exceeds the error of a size estimate, which counts whole blocks. Weights are its multiples, so all empty shards are equal.
 	minBaseSize = 1 << 20
 	// newPairPenalty divides a move's gain, for each pair of nodes that it makes peers.
 	newPairPenalty = 4
@@ -45,7 +45,7 @@ func (p *planner) computeWeights(shard *ShardView, members []*nodeLoad) weights 
 		return weights{metricSize: base}
 	}
 	voterCount := min(len(shard.Descriptor.Replicas), 3)
-	return weights{metricSize: base + float64(shard.Load.SizeBytes), metricRate: shard.Load.Rate / float64(voterCount) / computeSpeed(members)}
+	return weights{metricSize: base + float64(shard.Load.SizeBytes/minBaseSize*minBaseSize), metricRate: shard.Load.Rate / float64(voterCount) / computeSpeed(members)}
 }
 
 // computeGain is proportional to the fall in the sum of squares when weight moves to a node whose total is lower by

@@ -345,7 +345,7 @@ func TestRequestedSplitsLeaveNoRunOfNeighboursOnOneNode(t *testing.T) {
 		key := binary.BigEndian.AppendUint16(slices.Clone(m.Shards[last].Descriptor.StartKey), uint16(number+1))
 		right := *parent
 		parent.Descriptor, right.Descriptor = SplitDescriptor(parent.Descriptor, key, uint64(len(m.Shards)+1))
-		right.IsPresplit = true
+		right.IsPresplit, right.Load.SizeBytes = true, uint64(8000-number)
 		m.Shards = append(m.Shards, right)
 	}
 	m.converge(t)
