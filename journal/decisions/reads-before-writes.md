@@ -41,9 +41,13 @@ The worker's writes also saved 2.5 to 3% of the CPU time in those runs. The othe
 | The final code | Before | After |
 | --- | --- | --- |
 | That rig | 4.77 / 6.58 / 10.56 | 4.36 / 5.95 / 9.73 |
+| That rig on the disk, at 15,000 a core, with 4% more CPU time | 4.70 / 6.39 / 10.00 | 4.41 / 5.87 / 8.95 |
+| That rig with 6.5 KiB values, at 5,000 a core | 3.80 / 4.60 / 7.37 | 3.58 / 4.21 / 5.54 |
 | Six nodes of one core, 10,000 a core | 3.73 / 4.51 / 6.87 | 3.52 / 4.18 / 5.55 |
 | `kv` with 512 clients, thousands a second | 196 | 202 |
 | Its read; its write p50 / p99 | 2.02 / 7.17; 3.05 / 8.62 | 1.80 / 6.70; 3.39 / 10.35 |
+
+On the [main rig](../measurements/where-the-time-goes-one-machine.md#at-15000-a-core-with-reads-first), the median fell by about 0.25 ms. **A gain in a whole run's p99 was not shown there.**
 
 ## Design
 
@@ -57,4 +61,6 @@ The worker's writes also saved 2.5 to 3% of the CPU time in those runs. The othe
 
 - **Holding a write round's appends for the next round's frame** adds no packet. It made writes 0.4 to 0.6 ms slower, and reads were 0.1 ms slower in one run and 0.05 to 0.07 ms faster in two.
 - **Sending the probes before the responses** gave 4.41 / 6.42 / 10.43 on two cores and 3.50 / 4.13 / 5.27 on one, which is no consistent gain.
+- **Rounds of 360 µs,** with the same write rounds, took 0.4 to 0.7 ms off the read p99 in five of six runs, for 1 to 5% more CPU time. They send more packets, which a fleet's network cannot afford. Rounds of 275 µs gained no more, for 4 to 7%.
+- **Direct writes of peers' frames up to 64 KiB** took 0.6 to 1 ms off the write p90 on two cores. But the injected delay makes such a write a mere copy, so the rig hides its cost.
 - **Wrong guess:** an [earlier trial](time-slices.md#options) of the poller had found no gain. It counted late timers in single runs, where the gain is only in the p99 of reads.

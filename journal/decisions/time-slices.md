@@ -29,7 +29,7 @@ The inference is that Linux queues a woken thread behind a running one while oth
 The CPU time is the same within 1%. On 18 nodes of one core the read p99 went from 10.3 to 10.0 ms, which is within the noise.
 The gain is partial because a preempted thread still waits for the next tick or wake-up. Pinning threads cannot help, since any thread may get any slot.
 
-**Wrong guess:** Go's idle mark workers poll the network but run no timers, so a collection seemed to stall the rounds. Waiting on the `timerfd` itself should then have helped, and it did not.
+**Wrong guess:** Go's idle mark workers poll the network but run no timers, so a collection seemed to stall the rounds. Waiting on the `timerfd` itself should then have helped, and it did not. A more exact method [later showed that it does](reads-before-writes.md).
 
 ## The shortest quantum
 

@@ -12,6 +12,9 @@ Each series alternated with `4d6a9338` on a 32-core EPYC virtual machine that ra
 The first series suggested a loss of 11%, so I read the changes of the request path, and repeated it with profiles. The second series has equal medians. Over both, the median is 327 against 290, and the ranges overlap almost entirely, so a loss of up to a tenth is neither shown nor excluded.
 One difference is in all four profiles: `Read.Execute` took 0.54 to 1.06 s of about 27 s, against 0.33 to 0.62 s, and compactions took less. The new [block boundaries](../bugs/compactions-of-long-keys-grow.md) are the suspect. That was not isolated.
 
+**A third series found no loss.** Three nodes of two cores on tmpfs, on a shared machine, served 512 clients 202, 202 and 167 thousand a second with `4d6a9338`, and 210, 195 and 200 with `154b7ee2`.
+In the merged profiles `Read.Execute` took 2.1% before and 1.6% after, so the suspect is not confirmed. The largest increase within the workers was 1.4 points of allocation, mostly in Raft's unchanged copy of a proposal.
+
 ## `parcel` at 12,000 a second for each core, at `83900c37`
 
 The command is that of the [manual's table](../../docs/performance.md#at-default-settings). Every run served the rate.

@@ -87,6 +87,46 @@ That is the time in which its heap first grows to 3.4 GiB. Later runs, and a fir
 3. **Moves of replicas,** which about half of the runs from 15,000 on had. Each installation flushes and ingests. Level 0 then reached up to seven sublevels while one compaction took 5 to 7 s, workers paused for up to 2% of the time, and billing fell to about 600 bytes.
    Serving reads during those pauses was not built, because they also pace the replay of the log and the writes that a shard has queued.
 
+## At 15,000 a core, with reads first
+
+Three series alternated `154b7ee2` with a build in which [reads go first in a round](../decisions/reads-before-writes.md), and which also has other changes. The virtual CPUs waited for the host for 0.6 to 16 s in a run, and once for 56.
+The first run on each new machine was of `154b7ee2`, and failed, so the table omits those three. In the first two series each build had its own load generator, and the newer one loads the keys 7 s sooner.
+
+| | `154b7ee2` | Reads first | Limit |
+| --- | --- | --- | --- |
+| Runs within the limits, with their own generators | 3 of 5 | 2 of 7 | |
+| The same, both with the earlier generator | 2 of 3 | 2 of 4 | |
+| Runs that missed the write limit | 1 of 8 | 7 of 11 | |
+| Current read p50, ms | 4.35 to 4.67 | 4.22 to 4.61 | 2 |
+| Its p99, in the runs that met the write limit | 8.3 to 10.6 | 8.8 to 9.3 | |
+| Write p50; p99, in those runs | 7.5 to 8.3; 13.1 to 17.7 | 7.7 to 8.1; 14.2 to 16.1 | 2.3 |
+| Write p99 in the others | 79 | 28 to 128 | |
+| CPU time for an operation, µs | 45 to 52 | 46 to 51 | 16 |
+| GiB written in a run, in the third series | 15.7 to 16.7 | 15.4 to 16.1 | |
+
+**15,000 is still missed, mostly by the writes.** Their stalls began about 20 s into a run, and one came without any Raft snapshot, at 230 to 310 MiB/s. That matches the device's stalls above.
+The newer build met them more often, although it writes no more bytes. The faster load, which leaves the device less time, may explain a part. **A cause in the newer build is not excluded.**
+A node writes 23.5 MiB/s of log and 7.1 of tables for 22 of values, so no setting of the tables can save much. A fourth series, in which the CPUs waited for 94 to 305 s, failed in all six runs, also with almost no garbage collection.
+
+| Part, in % of a two-core node of `154b7ee2` on a shared machine | 1 KiB, 15,000 a core, 41 µs | 6.5 KiB, 4,000 a core, 125 µs |
+| --- | --- | --- |
+| Workers; their commits to the memtable | 33; 7 | 31; 4 |
+| Writing and syncing the log | 9 | 19 |
+| Socket calls | 8 | 13 |
+| Flushes and compactions | 10 | Below 1 |
+| Scans; gets that miss the cache | 9; 4 | 1; 3 |
+| Sweeps; estimates of sizes | 3; 2 | 3; 3 |
+| Go's scheduler | 4 | 8 |
+| Allocation, within the other rows | 8 | 8 |
+
+| Change | Its own gain in the read p50; in the p99 of 250 ms, in two runs |
+| --- | --- |
+| Rounds start through the poller too | None; 0.6 and 1.2 ms |
+| Probes precede a round's writes | 0.2 and 0.3 ms; 1.3 and 1.0 ms |
+| Workers write the confirmed responses | 0.3 ms; 1.0 and 1.9 ms |
+
+The gains do not add up: all three together took 0.8 to 1.8 ms off that p99.
+
 ## What did not help
 
 `BenchmarkParcel/default-retention`, twice each, with all variants at the same time on a busy machine:
