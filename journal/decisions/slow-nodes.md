@@ -44,3 +44,5 @@ Not waiting for the leader's disk shows alone in the second before the handoff: 
 - **Random slowness on all nodes moves a few.** In 15 to 20 s on 15 machines, 5% loss everywhere degraded 5 nodes without the loss measure, 2 with its first form and 1 with the present one. Starving all CPUs degraded 2.
 - `chaos` at first rebooted a node while a wiped one was unrepaired, and shards waited for an operator, as documented. Reboots and disk losses now take turns.
 - A failed call first counted as a delay of 100 ms. On a machine so loaded that every node had over 50 ms, an unreachable node then kept leading. It now counts as the request timeout.
+
+The comparison with the peers was [changed later](lasting-leaderships.md), for jitter and for a node that its own load has slowed.
