@@ -23,9 +23,10 @@ func newCPUMeter(limits cgroupLimits) *cpuMeter {
 }
 
 // readTimes returns the totals for one core. It is not safe for concurrent use.
-func (m *cpuMeter) readTimes() (processTime, busyTime time.Duration) {
+func (m *cpuMeter) readTimes() (processTime, busyTime, stealTime time.Duration) {
 	processTime = m.readProcessTime()
-	return processTime, m.addSample(time.Now(), processTime, readIdleTimePerCore())
+	idleTime, stealTime := readTimesPerCore()
+	return processTime, m.addSample(time.Now(), processTime, idleTime), stealTime
 }
 
 // addSample takes totals for one core; idleTime is 0 if unknown. processTime decides under a CPU quota, which leaves cores idle.
@@ -45,22 +46,22 @@ func (m *cpuMeter) readProcessTime() time.Duration {
 	return time.Duration(float64(usage.Utime.Nano()+usage.Stime.Nano()) / m.coreCount)
 }
 
-// readIdleTimePerCore returns the mean over the cores that the process may use, or 0 without /proc.
-func readIdleTimePerCore() time.Duration {
+// readTimesPerCore returns the means over the cores that the process may use, or 0 without /proc.
+func readTimesPerCore() (idleTime, stealTime time.Duration) {
 	self, err := procfs.Self()
 	if err != nil {
-		return 0
+		return 0, 0
 	}
 	status, statusError := self.NewStatus()
 	proc, err := procfs.NewDefaultFS()
 	if statusError != nil || err != nil {
-		return 0
+		return 0, 0
 	}
 	stat, _ := proc.Stat() // It has no cores after an error.
-	var seconds float64
+	coreSecond := float64(time.Second) / float64(len(status.CpusAllowedList))
 	for _, index := range status.CpusAllowedList {
 		core := stat.CPU[int64(index)]
-		seconds += (core.Idle + core.Iowait) / float64(len(status.CpusAllowedList))
+		idleTime, stealTime = idleTime+time.Duration((core.Idle+core.Iowait)*coreSecond), stealTime+time.Duration(core.Steal*coreSecond)
 	}
-	return time.Duration(seconds * float64(time.Second))
+	return idleTime, stealTime
 }

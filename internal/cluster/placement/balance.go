@@ -45,7 +45,8 @@ func (p *planner) computeWeights(shard *ShardView, members []*nodeLoad) weights 
 		return weights{metricSize: base}
 	}
 	voterCount := min(len(shard.Descriptor.Replicas), 3)
-	return weights{metricSize: base + float64(shard.Load.SizeBytes/minBaseSize*minBaseSize), metricRate: shard.Load.Rate / float64(voterCount) / computeSpeed(members)}
+	speed := min(computeSpeed(members), computeHostSpeed(members))
+	return weights{metricSize: base + float64(shard.Load.SizeBytes/minBaseSize*minBaseSize), metricRate: shard.Load.Rate / float64(voterCount) / speed}
 }
 
 // computeGain is proportional to the fall in the sum of squares when weight moves to a node whose total is lower by
