@@ -23,10 +23,9 @@ func newCPUMeter(limits cgroupLimits) *cpuMeter {
 }
 
 // readTimes returns the totals for one core. It is not safe for concurrent use.
-func (m *cpuMeter) readTimes() (processTime, busyTime, stealTime time.Duration) {
+func (m *cpuMeter) readTimes() (processTime, busyTime time.Duration) {
 	processTime = m.readProcessTime()
-	idleTime, stealTime := readTimesPerCore()
-	return processTime, m.addSample(time.Now(), processTime, idleTime), stealTime
+	return processTime, m.addSample(time.Now(), processTime, readIdleTimePerCore())
 }
 
 // addSample takes totals for one core; idleTime is 0 if unknown. processTime decides under a CPU quota, which leaves cores idle.
@@ -46,22 +45,22 @@ func (m *cpuMeter) readProcessTime() time.Duration {
 	return time.Duration(float64(usage.Utime.Nano()+usage.Stime.Nano()) / m.coreCount)
 }
 
-// readTimesPerCore returns the means over the cores that the process may use, or 0 without /proc.
-func readTimesPerCore() (idleTime, stealTime time.Duration) {
+// readIdleTimePerCore returns the mean over the cores that the process may use, or 0 without /proc.
+func readIdleTimePerCore() time.Duration {
 	self, err := procfs.Self()
 	if err != nil {
-		return 0, 0
+		return 0
 	}
 	status, statusError := self.NewStatus()
 	proc, err := procfs.NewDefaultFS()
 	if statusError != nil || err != nil {
-		return 0, 0
+		return 0
 	}
 	stat, _ := proc.Stat() // It has no cores after an error.
-	coreSecond := float64(time.Second) / float64(len(status.CpusAllowedList))
+	var seconds float64
 	for _, index := range status.CpusAllowedList {
 		core := stat.CPU[int64(index)]
-		idleTime, stealTime = idleTime+time.Duration((core.Idle+core.Iowait)*coreSecond), stealTime+time.Duration(core.Steal*coreSecond)
+		seconds += (core.Idle + core.Iowait) / float64(len(status.CpusAllowedList))
 	}
-	return idleTime, stealTime
+	return time.Duration(seconds * float64(time.Second))
 }

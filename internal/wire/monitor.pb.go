@@ -835,8 +835,6 @@ type NodeMetrics struct {
 	// The share of its cores that the process uses, and the share that any work uses.
 	CpuUtilization     float32 `protobuf:"fixed32,60,opt,name=cpu_utilization,json=cpuUtilization,proto3" json:"cpu_utilization,omitempty"`
 	MachineUtilization float32 `protobuf:"fixed32,91,opt,name=machine_utilization,json=machineUtilization,proto3" json:"machine_utilization,omitempty"`
-	// The part of machine_utilization that the hypervisor has given to other machines. Since cluster version 5.
-	StealUtilization float32 `protobuf:"fixed32,93,opt,name=steal_utilization,json=stealUtilization,proto3" json:"steal_utilization,omitempty"`
 	// The clock of a live node that shares a shard with this one differs by more than max_clock_skew_ms.
 	HasSkewedPeer bool `protobuf:"varint,90,opt,name=has_skewed_peer,json=hasSkewedPeer,proto3" json:"has_skewed_peer,omitempty"`
 	// How long the log's sync or a worker's cycle has been in progress, or 0 below one second.
@@ -993,13 +991,6 @@ func (x *NodeMetrics) GetCpuUtilization() float32 {
 func (x *NodeMetrics) GetMachineUtilization() float32 {
 	if x != nil {
 		return x.MachineUtilization
-	}
-	return 0
-}
-
-func (x *NodeMetrics) GetStealUtilization() float32 {
-	if x != nil {
-		return x.StealUtilization
 	}
 	return 0
 }
@@ -1934,7 +1925,7 @@ const file_internal_wire_monitor_proto_rawDesc = "" +
 	"\x10tenant_retention\x18\x1e \x01(\v2-.driftproof.internal.v1.TenantRetentionChangeH\x00R\x0ftenantRetention\x12&\n" +
 	"\x0fis_from_restore\x18\x03 \x01(\bR\risFromRestore\x12,\n" +
 	"\x12keeps_old_versions\x18\x05 \x01(\bR\x10keepsOldVersionsB\b\n" +
-	"\x06change\"\xc3\a\n" +
+	"\x06change\"\x96\a\n" +
 	"\vNodeMetrics\x12)\n" +
 	"\x11max_clock_skew_ms\x18\x01 \x01(\x03R\x0emaxClockSkewMs\x12.\n" +
 	"\x13ceiling_headroom_ms\x18\x02 \x01(\x03R\x11ceilingHeadroomMs\x12.\n" +
@@ -1955,8 +1946,7 @@ const file_internal_wire_monitor_proto_rawDesc = "" +
 	"\x12time_correction_ms\x18\x14 \x01(\x03R\x10timeCorrectionMs\x12E\n" +
 	"\vdegradation\x18\x15 \x01(\v2#.driftproof.internal.v1.DegradationR\vdegradation\x12'\n" +
 	"\x0fcpu_utilization\x18< \x01(\x02R\x0ecpuUtilization\x12/\n" +
-	"\x13machine_utilization\x18[ \x01(\x02R\x12machineUtilization\x12+\n" +
-	"\x11steal_utilization\x18] \x01(\x02R\x10stealUtilization\x12&\n" +
+	"\x13machine_utilization\x18[ \x01(\x02R\x12machineUtilization\x12&\n" +
 	"\x0fhas_skewed_peer\x18Z \x01(\bR\rhasSkewedPeer\x12\x19\n" +
 	"\bstall_ms\x18\\ \x01(\x03R\astallMs\x12$\n" +
 	"\rresponse_rate\x18\xc8\x01 \x01(\x02R\fresponseRate\x12 \n" +

@@ -311,7 +311,6 @@ func (m *NodeMetrics) CloneVT() *NodeMetrics {
 	r.Degradation = m.Degradation.CloneVT()
 	r.CpuUtilization = m.CpuUtilization
 	r.MachineUtilization = m.MachineUtilization
-	r.StealUtilization = m.StealUtilization
 	r.HasSkewedPeer = m.HasSkewedPeer
 	r.StallMs = m.StallMs
 	r.ResponseRate = m.ResponseRate
@@ -1317,14 +1316,6 @@ func (m *NodeMetrics) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xc
 		i--
 		dAtA[i] = 0xc5
-	}
-	if m.StealUtilization != 0 {
-		i -= 4
-		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.StealUtilization))))
-		i--
-		dAtA[i] = 0x5
-		i--
-		dAtA[i] = 0xed
 	}
 	if m.StallMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StallMs))
@@ -2609,9 +2600,6 @@ func (m *NodeMetrics) SizeVT() (n int) {
 	}
 	if m.StallMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.StallMs))
-	}
-	if m.StealUtilization != 0 {
-		n += 6
 	}
 	if m.ResponseRate != 0 {
 		n += 6
@@ -4801,17 +4789,6 @@ func (m *NodeMetrics) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 93:
-			if wireType != 5 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StealUtilization", wireType)
-			}
-			var v uint32
-			if (iNdEx + 4) > l {
-				return io.ErrUnexpectedEOF
-			}
-			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-			iNdEx += 4
-			m.StealUtilization = float32(math.Float32frombits(v))
 		case 200:
 			if wireType != 5 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ResponseRate", wireType)
@@ -8585,17 +8562,6 @@ func (m *NodeMetrics) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 93:
-			if wireType != 5 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StealUtilization", wireType)
-			}
-			var v uint32
-			if (iNdEx + 4) > l {
-				return io.ErrUnexpectedEOF
-			}
-			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-			iNdEx += 4
-			m.StealUtilization = float32(math.Float32frombits(v))
 		case 200:
 			if wireType != 5 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ResponseRate", wireType)

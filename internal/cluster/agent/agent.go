@@ -75,8 +75,8 @@ type Config struct {
 	MaxClockSkew time.Duration
 	// IsDiskFull reports whether the node's free space is below its reserve.
 	IsDiskFull func() bool
-	// ReadCPUTime returns the CPU time of the process and of all work on its cores, divided by their number. busyTime includes stealTime.
-	ReadCPUTime func() (processTime, busyTime, stealTime time.Duration)
+	// ReadCPUTime returns the CPU time of the process and of all work on its cores, divided by their number.
+	ReadCPUTime func() (processTime, busyTime time.Duration)
 	// CountResponses, if set, returns the process's totals of responses to clients and of failures among them.
 	CountResponses func() (responseCount, failureCount uint64)
 	// VersionGate returns the cluster version that the node has stored.

@@ -3,7 +3,6 @@ package agent
 import (
 	"time"
 
-	"github.com/driftproof/driftproof/internal/base/clusterversion"
 	"github.com/driftproof/driftproof/internal/cluster/reporting"
 	"github.com/driftproof/driftproof/internal/replica/store"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -16,10 +15,10 @@ const (
 
 // metricsSampler turns a store's counters into rates. It is used only by the agent's task.
 type metricsSampler struct {
-	stats                        store.Stats
-	cpuTime, busyTime, stealTime time.Duration
-	responseCount, failureCount  uint64
-	sampledAt                    time.Time
+	stats                       store.Stats
+	cpuTime, busyTime           time.Duration
+	responseCount, failureCount uint64
+	sampledAt                   time.Time
 	// syncedAt is the last sample that found no replica or a new sync.
 	syncedAt time.Time
 	metrics  *wire.NodeMetrics
@@ -44,13 +43,9 @@ func (m *metricsSampler) getMetrics(config *Config, replicas []store.ReplicaStat
 		StallMs: stats.Stall.Milliseconds(),
 	}
 	if config.ReadCPUTime != nil {
-		cpuTime, busyTime, stealTime := config.ReadCPUTime()
+		cpuTime, busyTime := config.ReadCPUTime()
 		metrics.MachineUtilization, m.busyTime = float32(busyTime-m.busyTime)/float32(elapsed), busyTime
 		metrics.CpuUtilization, m.cpuTime = float32(cpuTime-m.cpuTime)/float32(elapsed), cpuTime
-		if config.VersionGate.IsActive(clusterversion.Guarded) {
-			metrics.StealUtilization = float32(stealTime-m.stealTime) / float32(elapsed)
-		}
-		m.stealTime = stealTime
 	}
 	if config.CountResponses != nil {
 		responseCount, failureCount := config.CountResponses()

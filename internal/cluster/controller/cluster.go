@@ -83,7 +83,6 @@ type nodeEntry struct {
 	capacity    placement.CapacityMeter
 	slowness    placement.SlownessMeter
 	gain        placement.GainMeter
-	steal       placement.StealMeter
 	// isFilling is set from the time that the node is empty, dead or leaving until it has its share of the replicas.
 	isFilling bool
 	// lacksRepairTarget is that of the last pass's placement.NodeView.

@@ -43,7 +43,6 @@ type contendedMachine struct {
 	isHostContended            bool
 	// demand is the node's cost divided by its present capacity.
 	demand, queueSeconds float64
-	stealTime            time.Duration
 	monitor              health.Monitor
 }
 
@@ -75,7 +74,6 @@ func (m *timedModel) serveOnContendedMachines() {
 		if exponent := m.hardware.utilizationExponent; exponent > 0 {
 			busyTime = time.Duration(float64(modelStep) * math.Pow(min(1, node.demand), exponent))
 		}
-		node.stealTime += time.Duration(float64(busyTime) * (1 - math.Pow(m.hardware.contendedSpeed, node.contention)))
 		node.busyTime, node.cpuTime = node.busyTime+busyTime, node.cpuTime+time.Duration(m.hardware.processShare*float64(busyTime))
 	}
 	for _, node := range m.nodes {

@@ -135,25 +135,25 @@ func (p *placer) preparePass(now time.Time, elapsed time.Duration) (input placem
 	if !c.hasChanged && slices.Equal(nodes, p.plannedNodes) && now.Sub(p.plannedAt) < idlePlanInterval {
 		return placement.Input{}, false
 	}
+	var totalRate float64
+	for _, shard := range c.shards {
+		if shard.route.Shard.ID() != keyspace.CatalogShard {
+			totalRate += shard.load.Rate
+		}
+	}
+	c.meanRate = totalRate / float64(max(liveCount, 1))
 	c.hasChanged, p.plannedNodes, p.plannedAt = false, slices.Clone(nodes), now
 	measured := make(map[keyspace.NodeID]placement.MeasuredNode, len(nodes))
 	for _, node := range nodes {
 		if entry := c.nodesByID[node.ID]; node.State != placement.NodeDead {
-			measured[node.ID] = placement.MeasuredNode{Metrics: entry.report.GetMetrics(), Utilization: entry.utilization, StealShare: node.StealShare}
+			measured[node.ID] = placement.MeasuredNode{Metrics: entry.report.GetMetrics(), Utilization: entry.utilization}
 		}
 	}
-	var totalRate, weightedRate float64
-	for _, shard := range c.shards {
-		if shard.route.Shard.ID() != keyspace.CatalogShard {
-			totalRate, weightedRate = totalRate+shard.load.Rate, weightedRate+shard.load.Rate/placement.MeasureHostSpeed(shard.route.Shard, measured)
-		}
-	}
-	c.meanRate, weightedRate = totalRate/float64(max(liveCount, 1)), weightedRate/float64(max(liveCount, 1))
 	for _, shard := range c.shards {
 		if shard.load.Rate > c.policy.GetColdRate(c.meanRate) {
 			shard.activeAt = now
 		}
-		shard.history.ObserveNodes(placement.MeasureReplicaSet(shard.route.Shard, measured, weightedRate), now)
+		shard.history.ObserveNodes(placement.MeasureReplicaSet(shard.route.Shard, measured, c.meanRate), now)
 		shard.rateAverage.AddSample(shard.load, now)
 		shard.isInUse = shard.isInUse || shard.load.Rate >= c.policy.GetLowLoadRate() || shard.load.SizeBytes > c.policy.GetCheapCopyBytes()
 		if shard.move.Destination != nil && (shard.move.HasTimedOut(now) || p.isMoveOver(shard, now)) {
@@ -183,7 +183,6 @@ func (c *cluster) measureNodes(now time.Time, elapsed time.Duration) (liveCount 
 	c.removeDelayedLeaders(congested)
 	for index, entry := range live {
 		entry.utilization.AddSample(placement.EstimateUtilization(metrics[index], latencyLimit), min(1, float64(elapsed)/float64(utilizationPeriod)))
-		entry.steal.AddSample(metrics[index], elapsed)
 		entry.slowness.AddSample(metrics[index].GetDegradation() != nil || placement.IsCongested(metrics[index], latencyLimit), elapsed)
 		servedRate := float64(metrics[index].GetOperationRate() - metrics[index].GetOverloadedRate())
 		if servedRate >= c.policy.GetLowLoadRate() && congested[keyspace.NodeID(entry.node.Id)] != nil {

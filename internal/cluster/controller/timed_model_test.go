@@ -12,7 +12,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/driftproof/driftproof/internal/base/clusterversion"
 	"github.com/driftproof/driftproof/internal/base/hlc"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/base/task"
@@ -138,7 +137,7 @@ func newTimedModel(t *testing.T, workload modelWorkload) *timedModel {
 			node.capacity *= workload.speeds[index]
 		}
 		node.agent = agent.New(agent.Config{Node: member, Store: node, Engine: node, Runtime: m,
-			ReadCPUTime: node.readCPUTime, VersionGate: getModelVersion})
+			ReadCPUTime: func() (time.Duration, time.Duration) { return node.cpuTime, max(node.cpuTime, node.busyTime) }})
 		m.nodes = append(m.nodes, node)
 	}
 	for _, descriptor := range plan.Shards {
@@ -385,14 +384,6 @@ func (n *modelNode) reportIfDue() {
 	n.agent.ApplyResponse(response)
 	interval := time.Duration(response.IntervalMs) * time.Millisecond
 	n.reportAt, n.newsAt = m.elapsed+interval-time.Duration(m.random.Int64N(int64(interval/8))), m.elapsed+agent.NewsInterval
-}
-
-func getModelVersion() clusterversion.State {
-	return clusterversion.State{Active: clusterversion.Guarded}
-}
-
-func (n *modelNode) readCPUTime() (processTime, busyTime, stealTime time.Duration) {
-	return n.cpuTime, max(n.cpuTime, n.busyTime), n.stealTime
 }
 
 func (*modelNode) ReadVerifiedTime() hlc.Timestamp { return hlc.Max }

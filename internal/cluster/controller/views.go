@@ -63,7 +63,7 @@ func (p *placer) buildNodeView(n *nodeEntry, now time.Time) placement.NodeView {
 		view.AvailableBytes = (n.report.Metrics.GetDisk().GetAvailableBytes() + spaceStepBytes - 1) / spaceStepBytes * spaceStepBytes
 		view.ReservedBytes = view.AvailableBytes - measureSpareBytes(n.report.Metrics.GetDisk())
 		view.Utilization = math.Round(n.utilization.Process*utilizationSteps) / utilizationSteps
-		view.Capacity, view.Slowness, view.StealShare = n.capacity.GetCapacity(now), n.slowness.GetSlowness(), n.steal.GetShare()
+		view.Capacity, view.Slowness = n.capacity.GetCapacity(now), n.slowness.GetSlowness()
 		if view.IsWarmingUp = now.Sub(n.returnedAt) < warmUpDuration; view.IsWarmingUp {
 			view.GainedRate = n.gain.GetGainedRate(now)
 		}

@@ -3,8 +3,6 @@ package placement
 import (
 	"cmp"
 	"slices"
-
-	"github.com/driftproof/driftproof/internal/cluster/reporting"
 )
 
 type metric int
@@ -29,8 +27,6 @@ const (
 	baseSizeDivisor = 8
 	// minBaseSize exceeds the error of a size estimate, which counts whole blocks. Weights are its multiples, so all empty shards are equal.
 	minBaseSize = 1 << 20
-	// forecastPeriods times rateAveragePeriod is the default repair delay, for which a zone's loss stops all moves.
-	forecastPeriods = 2
 	// newPairPenalty divides a move's gain, for each pair of nodes that it makes peers.
 	newPairPenalty = 4
 	// The remaining limits bound the work of a pass.
@@ -49,15 +45,7 @@ func (p *planner) computeWeights(shard *ShardView, members []*nodeLoad) weights 
 		return weights{metricSize: base}
 	}
 	voterCount := min(len(shard.Descriptor.Replicas), 3)
-	speed := min(computeSpeed(members), computeHostSpeed(members))
-	return weights{metricSize: base + float64(shard.Load.SizeBytes/minBaseSize*minBaseSize), metricRate: shard.forecastRate() / float64(voterCount) / speed}
-}
-
-// forecastRate extends the shard's trend by forecastPeriods, up to the change that counts as a new load. The front
-// of a drifting range then leaves a busy set before it is too hot for any other, and the shards behind it stay.
-func (s *ShardView) forecastRate() float64 {
-	rate := s.Load.Rate
-	return min(max(rate+forecastPeriods*s.TransientRate, rate/reporting.RateJumpRatio), rate*reporting.RateJumpRatio)
+	return weights{metricSize: base + float64(shard.Load.SizeBytes/minBaseSize*minBaseSize), metricRate: shard.Load.Rate / float64(voterCount) / computeSpeed(members)}
 }
 
 // computeGain is proportional to the fall in the sum of squares when weight moves to a node whose total is lower by

@@ -54,8 +54,6 @@ type NodeView struct {
 	// IsWarmingUp is set for a while after a long silence, when the node's caches are cold. GainedRate is then that of its GainMeter.
 	IsWarmingUp bool
 	GainedRate  float64
-	// StealShare is that of its StealMeter.
-	StealShare float64
 	// AvailableBytes is the disk space left, or 0 if that is unknown.
 	AvailableBytes uint64
 	// ReservedBytes is the part of it that new replicas may not use.

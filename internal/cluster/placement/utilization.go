@@ -94,7 +94,7 @@ type ReplicaSetLoad struct {
 	IsOverloaded bool
 	// relievedRate is the mean rate at which busy nodes would have relievedUtilization.
 	relievedRate float64
-	// excessRatio is their mean rate, divided by their speed, over that of the cluster.
+	// excessRatio is their mean rate over that of the cluster.
 	excessRatio float64
 }
 
@@ -105,11 +105,9 @@ func (l ReplicaSetLoad) HasBusyNode() bool { return l.highestUtilization >= busy
 type MeasuredNode struct {
 	Metrics     *wire.NodeMetrics
 	Utilization Utilization
-	StealShare  float64
 }
 
-// MeasureReplicaSet takes the cluster's mean rate for each node, with each shard's divided by MeasureHostSpeed.
-// A learner takes no load, so adding one must not make the shard look relieved.
+// MeasureReplicaSet takes the cluster's mean rate for each node. A learner takes no load, so adding one must not make the shard look relieved.
 func MeasureReplicaSet(descriptor *wire.Descriptor, nodes map[keyspace.NodeID]MeasuredNode, clusterRate float64) (load ReplicaSetLoad) {
 	var mean, healthyMean Utilization
 	var meanRate, nodeCount, healthyCount float64
@@ -131,7 +129,7 @@ func MeasureReplicaSet(descriptor *wire.Descriptor, nodes map[keyspace.NodeID]Me
 		mean = healthyMean
 	}
 	share := mean.Process
-	if load.excessRatio = meanRate / max(clusterRate*MeasureHostSpeed(descriptor, nodes), 1); load.excessRatio > excessRateRatio {
+	if load.excessRatio = meanRate / max(clusterRate, 1); load.excessRatio > excessRateRatio {
 		share = mean.machine
 	}
 	if load.IsBusy = share >= busyUtilization; load.IsBusy {

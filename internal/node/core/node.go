@@ -110,7 +110,7 @@ type Config struct {
 	// CountResponses is agent.Config.CountResponses.
 	CountResponses func() (responseCount, failureCount uint64)
 	// ReadCPUTime is agent.Config.ReadCPUTime.
-	ReadCPUTime func() (processTime, busyTime, stealTime time.Duration)
+	ReadCPUTime func() (processTime, busyTime time.Duration)
 	// Diagnosis is nil in the simulator.
 	Diagnosis *diagnosis.Service
 	// OnSlowResponse is router.Config.OnSlowResponse.
