@@ -22,7 +22,7 @@ var unrestrictedFields = map[protoreflect.Name]string{
 		request_id first_attempt is_first_attempt has_idempotency_key condition expected_timestamp checks_fence_first
 		require_quorum allow_lease allow_follower max_value_bytes requires_version_at history_before
 		omit_other_nodes end_key limit since reverse keys_only usage_only with_checksums with_all_deletes
-		checked_keys reader_id hold_ms drains_locks poll evidence ignores_watermark expiry accepts_expiries keeps_later_writes describes_leader read_timestamp ranges tenant_created_at
+		checked_keys reader_id hold_ms drains_locks poll evidence ignores_watermark expiry accepts_expiries keeps_later_writes describes_leader read_timestamp ranges tenant_created_at import_id
 		rollback_id resolved`, // Only an admin operation reads rollback_id. authorizeRequest clears resolved for a tenant's token.
 	"TransactionStep":       "operation key value condition expected_timestamp expiry is_read addition",
 	"Addition":              "amount floor",
