@@ -8,6 +8,6 @@
 
 **Fix.** The receiver defers a header while another live node sends that replica, and acknowledges the finished snapshot to both leaders. A sender ends a transfer once its log can serve the member, and a former leader starts none.
 
-**Cost.** If the former leader abandons its transfer but stays alive, the next starts about 10 s later. The copy is still repeated if the new leader has truncated the entries after it.
+**Cost.** If the former leader abandons its transfer but stays alive, the next starts about 10 s later. A shard that takes writes needed [a second fix](leader-change-repeats-a-busy-copy.md).
 
 **Test.** `TestCopyOutlastsAChangeOfLeader`.

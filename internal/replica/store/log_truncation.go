@@ -9,9 +9,11 @@ import (
 
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/replica/lease"
+	"github.com/driftproof/driftproof/internal/replica/shard"
 	"github.com/driftproof/driftproof/internal/storage/diskspace"
 	"github.com/driftproof/driftproof/internal/storage/mvcc"
 	"github.com/driftproof/driftproof/internal/storage/raftlog"
+	"github.com/driftproof/driftproof/internal/wire"
 )
 
 const (
@@ -36,6 +38,7 @@ type logTruncator struct {
 	log       *raftlog.Log
 	engine    *mvcc.Engine
 	registry  *registry
+	getPeers  func() *lease.View
 	space     *diskspace.Allocator
 	keepBytes int64
 	// retention is Config.LogRetention.
@@ -105,7 +108,7 @@ func (t *logTruncator) truncateIfDue() error {
 		// safeguard: S5-truncation-limit
 		limit := (*durableIndexes)[group.Shard]
 		if replica := t.registry.get(group.Shard); replica != nil && waitsForFollowers {
-			limit = min(limit, replica.Member.RetainIndex())
+			limit = min(limit, t.getRetainIndex(replica))
 		}
 		return limit
 	}, keepBytes)
@@ -118,6 +121,16 @@ func (t *logTruncator) truncateIfDue() error {
 		return t.log.DeleteSurplusSpares()
 	}
 	return err
+}
+
+// getRetainIndex keeps the whole log for a live learner on another node. Only the sender knows where its copy ends, and any voter may lead next.
+func (t *logTruncator) getRetainIndex(replica *shard.Replica) uint64 {
+	if slices.ContainsFunc(replica.Status().Descriptor.ListLearners(), func(learner *wire.Replica) bool {
+		return t.getPeers().GetPeer(learner.Node()).IsAlive()
+	}) {
+		return 0
+	}
+	return replica.Member.RetainIndex()
 }
 
 // flushIfBlocked flushes an idle engine. A busy one flushes often enough by itself.

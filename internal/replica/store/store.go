@@ -200,7 +200,7 @@ func Open(config Config) (*Store, error) {
 	s.syncer.spareTrigger = task.NewTrigger(s.tasks, func() { s.check(config.Log.SyncSpares()) })
 	s.ticker.store, s.ticker.trigger = s, task.NewTrigger(s.tasks, s.ticker.runTicks)
 	s.truncator = &logTruncator{
-		log: config.Log, engine: config.Engine, registry: &s.registry, space: config.Space,
+		log: config.Log, engine: config.Engine, registry: &s.registry, getPeers: s.peers.GetView, space: config.Space,
 		keepBytes: cmp.Or(config.LogKeepBytes, defaultLogKeepBytes), retention: config.LogRetention,
 	}
 	s.sweeper = newSweeper(s)

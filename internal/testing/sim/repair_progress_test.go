@@ -199,3 +199,24 @@ func TestCopyOutlastsAChangeOfLeader(t *testing.T) {
 		require.True(c, isReplacedWithin(c, f.tenant, "right", f.lagging, copyDuration*3/4), "the copy has started again")
 	})
 }
+
+// The shard takes far more writes during the copy than a follower keeps in its log otherwise.
+func TestCopyOfABusyShardOutlastsAChangeOfLeader(t *testing.T) {
+	const valueBytes, copyDuration = 15 << 10, 9 * time.Second
+	runScenario(t, Config{NodeCount: 6, SegmentBytes: 64 << 10}, func(c *Cluster) {
+		f := newSettledFixture(c)
+		added := f.findSpare(f.lagging)
+		require.True(c, f.client.Write(f.tenant, "right-large", Write{PaddingBytes: valueBytes}).IsServed())
+		f.client.MustLead(f.tenant.ID, "right", f.leader)
+		defer slowDownSnapshots(added, valueBytes/int(copyDuration.Seconds()))()
+		require.NoError(c, f.client.ChangeReplicas(f.findDescriptor(f.leader, "right"), added.id, f.lagging.id))
+		c.Sleep(time.Second)
+		for range 40 {
+			require.True(c, f.client.Write(f.tenant, "right", Write{PaddingBytes: valueBytes}).IsServed())
+		}
+		require.NoError(c, f.acknowledging.instance.components.Engine.Flush())
+		c.Sleep(copyDuration * 3 / 4)
+		f.client.MustLead(f.tenant.ID, "right", f.acknowledging)
+		require.True(c, isReplacedWithin(c, f.tenant, "right", f.lagging, copyDuration*3/4), "the copy has started again")
+	})
+}
