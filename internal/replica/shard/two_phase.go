@@ -19,6 +19,11 @@ func (r *Replica) beginAttempt(call *Call) {
 	if !ok {
 		return
 	}
+	// Its decision would be refused, after the prepares had taken their locks and the tenant's quota.
+	if call.Request.HasZeroFirstAttempt() {
+		call.Finish(&wire.Response{Code: wire.Code_CODE_STALE_ATTEMPT, Timestamp: uint64(timestamp)})
+		return
+	}
 	l.attempts.add(call)
 	call.Finish(&wire.Response{Code: wire.Code_CODE_SPANS_SHARDS, Timestamp: uint64(timestamp)})
 }

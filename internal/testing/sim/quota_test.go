@@ -259,3 +259,22 @@ func TestStoredQuotaCountsTransactionsAcrossShardsInTime(t *testing.T) {
 		require.Greater(c, limits.EstimatedStoredBytes, uint64(20*quotaValueBytes+transactionCount*keyCount*keyBytes*7/8))
 	})
 }
+
+// The transaction is worth a minute of the limit, so its second attempt must not meet the deficit of the first.
+func TestRefusedFirstAttemptAcrossShardsUsesNoQuota(t *testing.T) {
+	runScenario(t, Config{}, func(c *Cluster) {
+		client := c.NewClient()
+		tenant := client.MustCreateTenant("limited")
+		client.MustSplit(tenant.ID, "m")
+		setQuota(client, tenant, kvclient.LimitChange{WriteBytesPerSecond: new(uint64(1 << 10))})
+		c.Sleep(10 * time.Second)
+		transaction := kvclient.Transaction{Items: makePuts("a", "z"), IdempotencyKey: "key"}
+		transaction.Items[0].Value = make([]byte, 60<<10)
+		handle, ctx := client.session.PinTenant(tenant), context.Background()
+		_, err := handle.Transact(kvclient.WithAttempt(ctx, kvclient.Attempt{FirstAttempt: kvclient.Explicit(0)}), &transaction)
+		require.Equal(c, wire.Code_CODE_STALE_ATTEMPT, wire.CodeOf(err))
+		_, err = handle.Transact(ctx, &transaction)
+		require.NoError(c, err)
+		client.deleteUnrecordedTenant(tenant)
+	})
+}
