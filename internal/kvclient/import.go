@@ -18,6 +18,9 @@ import (
 // leaderReadLifetime is how long imports reuse a read of a shard. An older one would only cause more repeats, and write keys that have just expired.
 const leaderReadLifetime = time.Second
 
+// An import repeats skipped writes for wire.DefaultTimeout. One attempt counts for at most maxCountedAttempt of that, so a stall does not use it up.
+const maxCountedAttempt = time.Second
+
 // importAttempt holds the fields of wire.Request that only an import sets, and the time for its expiries. It is zero for other writes.
 type importAttempt struct {
 	// since is at or below the high-water mark of each shard of the writes, and so below every later write.
@@ -75,9 +78,9 @@ func (w *bulkWrite) importPart(ctx context.Context, indexes []int) {
 	}
 	attempt, sentAt := importAttempt{since: leaders.lowestTimestamp, passedTime: leaders.passedTime, holdID: db.runtime.Uint64()}, db.runtime.Now()
 	skipped := w.sendWrites(ctx, indexes, attempt)
-	for deadline := db.runtime.Now().Add(wire.DefaultTimeout); len(skipped.indexes) > 0; skipped = w.sendWrites(ctx, skipped.indexes, attempt) {
+	for remaining := wire.DefaultTimeout; len(skipped.indexes) > 0; skipped = w.sendWrites(ctx, skipped.indexes, attempt) {
 		now := db.runtime.Now()
-		if now.After(deadline) {
+		if remaining -= min(now.Sub(sentAt), maxCountedAttempt); remaining < 0 {
 			w.recordFailure(skipped.indexes, wire.Errorf(wire.Code_CODE_UNAVAILABLE,
 				"other clients wrote key %.128q during each attempt for %v", w.writes[skipped.indexes[0]].Key, wire.DefaultTimeout))
 			return

@@ -227,6 +227,33 @@ func TestImportCompletesBesideAKeyThatIsWrittenInEveryRoundTrip(t *testing.T) {
 	})
 }
 
+// The second attempt is slow, and only the third finds the other writers held.
+func TestImportBesideABusyKeyOutlastsAStall(t *testing.T) {
+	runScenario(t, Config{Retention: time.Minute}, func(c *Cluster) {
+		client, other := c.NewClient(), c.NewClient()
+		tenant, ctx, key := client.MustCreateTenant("a"), context.Background(), []byte("busy")
+		attemptCount := 0
+		client.InterceptResponse = func(request *wire.Request, _ *wire.Response) bool {
+			if request.IsWrite() {
+				attemptCount++
+			}
+			if attemptCount < 2 {
+				_, err := other.session.PinTenant(tenant).Write(ctx, kvclient.Write{Key: key})
+				require.NoError(c, err)
+			} else if attemptCount == 2 {
+				c.Sleep(wire.DefaultTimeout + time.Second)
+			}
+			return true
+		}
+		ctx, cancel := c.driver.WithTimeout(ctx, 30*time.Second)
+		defer cancel()
+		require.Zero(c, client.session.PinTenant(tenant).WriteBulk(ctx, []kvclient.Write{{Key: key, IsImported: true}}))
+		require.Equal(c, 3, attemptCount)
+		client.InterceptResponse = nil
+		client.deleteUnrecordedTenant(tenant)
+	})
+}
+
 // Each attempt of the two imports meets several writes. Those wait for about one round trip for each import and key, and none fails.
 func TestDistantImportsAndTheWritersOfTheirKeysProgress(t *testing.T) {
 	for _, roundTrip := range []time.Duration{30 * time.Millisecond, 400 * time.Millisecond} {
