@@ -47,7 +47,7 @@ The worker's writes also saved 2.5 to 3% of the CPU time in those runs. The othe
 | `kv` with 512 clients, thousands a second | 196 | 202 |
 | Its read; its write p50 / p99 | 2.02 / 7.17; 3.05 / 8.62 | 1.80 / 6.70; 3.39 / 10.35 |
 
-On the [main rig](../measurements/where-the-time-goes-one-machine.md#at-15000-a-core-with-reads-first), the median fell by about 0.25 ms. **A gain in a whole run's p99 was not shown there.**
+On the [main rig](../measurements/where-the-time-goes-one-machine.md#at-15000-a-core-with-reads-first), the median fell by about 0.2 ms. **A gain in a whole run's p99 was not shown there.**
 
 ## Design
 

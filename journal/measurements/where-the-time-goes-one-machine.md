@@ -127,6 +127,14 @@ A node writes 23.5 MiB/s of log and 7.1 of tables for 22 of values, so no settin
 
 The gains do not add up: all three together took 0.8 to 1.8 ms off that p99.
 
+A last series alternated with `4d6a9338` on a contended host. Each build met the limits at 12,000 in its one quiet run. A cell is the write / read p99 in ms.
+
+| | `4d6a9338`, 12,000 | Reads first, 12,000 | Reads first, 13,500 |
+| --- | --- | --- | --- |
+| Latency | 41 / 22, 35 / 19, **12.9 / 8.5** | 40 / 24, **13.3 / 7.9**, 23 / 12.4 | 74 / 45, 33 / 9.1, 69 / 51 |
+| CPU time for an operation, µs | 55, 55, 54 | 51, 57, 57 | 47, 52, 52 |
+| Time that the virtual CPUs waited for the host, s | 206, 338, 4 | 630, 18, 228 | Included on the left |
+
 ## What did not help
 
 `BenchmarkParcel/default-retention`, twice each, with all variants at the same time on a busy machine:
