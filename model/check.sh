@@ -35,6 +35,7 @@ list_cases() {
 	echo pass retention.pml
 	echo pass declaration.pml
 	echo pass declaration.pml NODE_COUNT=4 COORDINATORS=6 TAKEOVER_NODES=0
+	echo pass declaration.pml NODE_COUNT=4 COORDINATORS=10 TAKEOVER_NODES=0 INACTIVE_NODES=8
 	echo pass transaction.pml
 	echo pass transaction.pml ATTEMPTS=2
 	if [[ $# == 1 ]]; then
@@ -89,10 +90,10 @@ list_cases() {
 	for mutant in SNAPSHOT_OVER_LOGGED_SPLIT REMOVE_BEFORE_ESTABLISHMENT DESTROY_BEFORE_REPLAY RIGHT_HALF_BEFORE_LEFT; do
 		echo fail split.pml MUTANT=$mutant
 	done
-	for mutant in NO_APPROVAL NO_COORDINATOR_APPROVAL NO_REFUSAL NO_REFUSAL_IF_RESERVED NO_REINSTATEMENT NO_PROTECTION MERGE_BY_UNION RELEASE_ON_TIMEOUT; do
+	for mutant in NO_APPROVAL NO_COORDINATOR_APPROVAL NO_REFUSAL NO_REFUSAL_IF_RESERVED NO_REINSTATEMENT NO_PROTECTION MERGE_BY_UNION RELEASE_ON_TIMEOUT \
+		STORE_WITHOUT_MAJORITY; do
 		echo fail declaration.pml MUTANT=$mutant
 	done
-	echo fail declaration.pml MUTANT=REINSTATE_BY_MAJORITY NODE_COUNT=4 COORDINATORS=6 TAKEOVER_NODES=0
 	for mutant in NO_INQUIRY_ON_VOTE NO_INQUIRY_ON_REQUEST NO_REPEATED_RELEASE; do
 		echo fail release.pml MUTANT=$mutant
 	done

@@ -3,7 +3,8 @@
  * round, and a coordinator or a takeover may stop at any step. All other state is durable, so that covers crashes and lost disks.
  *
  * Safety:   at most one voter is retired, and none that has acknowledged a write since the last declaration that named it.
- * Progress: if all other nodes answer, no pending declaration keeps a node from being declared lost.
+ * Progress: if all other active nodes answer, no pending declaration keeps a node from being declared lost, and one that names
+ *           no node cancels them all. The model gives that one its coordinator as the subject.
  *
  * A rank is twice the number of a node's reinstatements, plus 1 if it is lost.
  */
@@ -23,6 +24,10 @@
 #ifndef TAKEOVER_NODES
 #define TAKEOVER_NODES 15
 #endif
+/* The nodes without a replica whose answers a reinstatement does not need. They still take every step. */
+#ifndef INACTIVE_NODES
+#define INACTIVE_NODES 0
+#endif
 
 /* -DMUTANT=NAME removes one safeguard. */
 #define NO_APPROVAL             1
@@ -32,7 +37,7 @@
 #define NO_REINSTATEMENT        5
 #define NO_PROTECTION           6
 #define MERGE_BY_UNION          7
-#define REINSTATE_BY_MAJORITY   8
+#define STORE_WITHOUT_MAJORITY  8
 #define RELEASE_ON_TIMEOUT      9
 
 #define ALL_NODES ((1 << NODE_COUNT) - 1)
@@ -57,14 +62,15 @@ byte reserved[DECLARATION_COUNT], approved[DECLARATION_COUNT], approvers[DECLARA
 byte reinstated[DECLARATION_COUNT], uncounted[DECLARATION_COUNT], coordinatorAnswers[DECLARATION_COUNT];
 /* One takeover runs at a time. takeoverNode is the set of its node, or empty. */
 byte takeoverNode[DECLARATION_COUNT], takeoverAnswers[DECLARATION_COUNT];
-byte retired, hasServed;
+byte retired, hasServed, lostInCatalog;
 
 hidden byte i, j, e, rank, nodeSet, pendingSet;
 hidden byte isTrue;
 
+#define NAMES_NODE(d) (named[d] != coordinator[d])
 #define HOLDS(n, d) HAS(reserved[d] | approved[d], n)
 /* Declaration e, which node n holds, keeps declaration d from counting the node that e names. */
-#define EXCLUDES(e, n, d) (declared[e].ranks[named[e]] > declared[d].ranks[named[e]] && declared[e].ranks[named[e]] > recorded[n].ranks[named[e]])
+#define EXCLUDES(e, n, d) (NAMES_NODE(e) && declared[e].ranks[named[e]] > declared[d].ranks[named[e]] && declared[e].ranks[named[e]] > recorded[n].ranks[named[e]])
 #define IS_UP(n) (!HAS(retired, n))
 
 inline checkSuperseded(n, d) {
@@ -89,7 +95,7 @@ inline listAdmitting(sender) {
 	nodeSet = ALL_NODES & ~retired;
 	FOR_NODES(i) { WHEN(IS_LOST(recorded[i].ranks[sender])) REMOVE(nodeSet, i) DONE }
 	FOR_DECLARATIONS(e) {
-		WHEN(phase[e] != UNUSED && named[e] == sender && !IS_MUTANT(NO_REFUSAL))
+		WHEN(phase[e] != UNUSED && NAMES_NODE(e) && named[e] == sender && !IS_MUTANT(NO_REFUSAL))
 			nodeSet = nodeSet & ~approved[e] & ~(IS_MUTANT(NO_REFUSAL_IF_RESERVED) -> 0 : reserved[e])
 		DONE
 	}
@@ -120,19 +126,20 @@ inline beginDeclaration(d, self, subject, answering) {
 		DONE
 	}
 	pendingSet = pendingSet & ~nodeSet & ~ONLY(subject);
-	WHEN(((answering | ONLY(subject) | nodeSet) == ALL_NODES || IS_MUTANT(REINSTATE_BY_MAJORITY)) && !IS_MUTANT(NO_REINSTATEMENT))
+	WHEN((answering | ONLY(subject) | nodeSet | INACTIVE_NODES) == ALL_NODES && !IS_MUTANT(NO_REINSTATEMENT))
 		reinstated[d] = pendingSet
 	DONE;
 	FOR_NODES(j) {
 		if
-		:: j == subject -> declared[d].ranks[j] = declared[d].ranks[j] | 1
+		:: j == subject && NAMES_NODE(d) -> declared[d].ranks[j] = declared[d].ranks[j] | 1
 		:: HAS(reinstated[d], j) -> declared[d].ranks[j] = declared[d].ranks[j] + IS_LOST(declared[d].ranks[j])
 		:: else -> declared[d].ranks[j] = 0
 		fi
 	}
 	FOR_NODES(i) {
 		FOR_DECLARATIONS(e) {
-			WHEN((answering | ONLY(subject)) == ALL_NODES && HAS(answering & approved[e], i) && !HAS(nodeSet, named[e]))
+			WHEN((answering | ONLY(subject) | nodeSet | INACTIVE_NODES) == ALL_NODES && HAS(answering & approved[e], i) &&
+				!HAS(nodeSet | ONLY(self), named[e]))
 				assert(!EXCLUDES(e, i, d))
 			DONE
 		}
@@ -159,8 +166,8 @@ inline collectAnswer(self, n, d, answers) {
 }
 
 #define IS_CHECK_PASSED(d) (HAS(approvers[d], coordinator[d]) && HAS_MAJORITY(approvers[d] & ~uncounted[d]) && (reinstated[d] == 0 || \
-	((reinstated[d] & uncounted[d]) == 0 && ((approvers[d] | ONLY(named[d]) | (retired & uncounted[d])) == ALL_NODES || IS_MUTANT(REINSTATE_BY_MAJORITY)))))
-#define CAN_BEGIN(d) (phase[d] == UNUSED && (d == 0 -> true : phase[d - 1] != UNUSED) && self != other && HAS(COORDINATORS, self) && IS_UP(self))
+	((reinstated[d] & uncounted[d]) == 0 && (approvers[d] | ONLY(named[d]) | (retired & uncounted[d]) | INACTIVE_NODES) == ALL_NODES)))
+#define CAN_BEGIN(d) (phase[d] == UNUSED && (d == 0 -> true : phase[d - 1] != UNUSED) && HAS(COORDINATORS, self) && IS_UP(self))
 #define IS_COORDINATING(d, expected) (phase[d] == expected && coordinator[d] == self && IS_UP(self))
 #define IS_TAKING_OVER(d) (HAS(takeoverNode[d], self) && IS_UP(self))
 
@@ -169,17 +176,18 @@ proctype runSteps(byte self; byte other; byte d) {
 end:
 	do
 	/* By symmetry, the first declaration names node 0. In the first round no further node is silent, or the last one is. */
-	STEP(CAN_BEGIN(d) && (d > 0 || (other == 0 && self != 2)))
-		beginDeclaration(d, self, other, ALL_NODES & ~retired & ~ONLY(other)); skip
+	STEP(CAN_BEGIN(d) && (d > 0 || (other == 0 && self != 0 && self != 2)))
+		beginDeclaration(d, self, other, (ALL_NODES & ~retired & ~ONLY(other) | ONLY(self))); skip
 	END
 	STEP(CAN_BEGIN(d) && d > 0 && NODE_COUNT > 3 && self != NODE_COUNT - 1)
-		beginDeclaration(d, self, other, ALL_NODES & ~retired & ~ONLY(other) & ~ONLY(NODE_COUNT - 1)); skip
+		beginDeclaration(d, self, other, (ALL_NODES & ~retired & ~ONLY(other) & ~ONLY(NODE_COUNT - 1) | ONLY(self))); skip
 	END
-	STEP(IS_COORDINATING(d, RESERVING) && other != named[d] && IS_UP(other) && !HAS(approvers[d], other))
+	STEP(IS_COORDINATING(d, RESERVING) && (other != named[d] || other == self) && IS_UP(other) && !HAS(approvers[d], other))
 		reserve(other, d); skip
 	END
 	STEP(IS_COORDINATING(d, RESERVING) && self == other && HAS(reserved[d], self) && IS_CHECK_PASSED(d))
-		REMOVE(hasServed, named[d]); REMOVE(reserved[d], self);
+		WHEN(NAMES_NODE(d)) REMOVE(hasServed, named[d]) DONE;
+		REMOVE(reserved[d], self);
 		phase[d] = APPROVING; uncounted[d] = 0; coordinatorAnswers[d] = ONLY(self);
 		if
 		:: IS_MUTANT(NO_APPROVAL) -> recordDeclaration(self, d); phase[d] = ENDED
@@ -220,11 +228,13 @@ end:
 	/* A retired node keeps its record, and passes it on under its next ID. */
 	STEP(d == 0 && self != other) mergeRecord(self, other); skip END
 	STEP(d == 0 && self == other && IS_LOST(recorded[self].ranks[self]) && IS_UP(self)) retire(self) END
-	/* A controller stores what it has recorded in the catalog, whose voters are those of the shard. */
+	/* A controller stores a loss in the catalog once most of its voters, which are those of the shard, have recorded it. That has no rank. */
 	STEP(d == 0 && self != other && IS_LOST(recorded[self].ranks[other]) && IS_UP(self) && IS_UP(other))
 		listAdmitting(self);
-		WHEN(HAS_MAJORITY(nodeSet)) retire(other) DONE
+		FOR_NODES(i) { WHEN(recorded[i].ranks[other] != recorded[self].ranks[other] && !IS_MUTANT(STORE_WITHOUT_MAJORITY)) REMOVE(nodeSet, i) DONE }
+		WHEN(HAS_MAJORITY(nodeSet)) ADD(lostInCatalog, other) DONE
 	END
+	STEP(d == 0 && self == other && HAS(lostInCatalog, self) && IS_UP(self)) retire(self) END
 	/* Only the writes of node 0 are observed. */
 	STEP(d == 0 && self == other && self == 0 && IS_UP(self) && !HAS(hasServed, self))
 		listAdmitting(self);

@@ -2570,8 +2570,9 @@ type NodeReport struct {
 	WaitingReplicas  []*WaitingReplica `protobuf:"bytes,82,rep,name=waiting_replicas,json=waitingReplicas,proto3" json:"waiting_replicas,omitempty"`
 	// The address book on the node's disk may have under three nodes.
 	LacksThirdNode bool `protobuf:"varint,83,opt,name=lacks_third_node,json=lacksThirdNode,proto3" json:"lacks_third_node,omitempty"`
-	// Only in the answer to an InspectionRequest: the peers whose heartbeats arrive, and the reserved declarations.
-	LivePeerIds  []uint64       `protobuf:"varint,110,rep,packed,name=live_peer_ids,json=livePeerIds,proto3" json:"live_peer_ids,omitempty"`
+	// Only in the answer to an InspectionRequest: the peers whose heartbeats arrive.
+	LivePeerIds []uint64 `protobuf:"varint,110,rep,packed,name=live_peer_ids,json=livePeerIds,proto3" json:"live_peer_ids,omitempty"`
+	// The reserved declarations. A report to the controller has only the pending ones.
 	Declarations []*Declaration `protobuf:"bytes,111,rep,name=declarations,proto3" json:"declarations,omitempty"`
 	// Only in that answer, unless it has the last page of serving and unconfirmed.
 	NextCursor *ReplicaCursor `protobuf:"bytes,113,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`

@@ -132,12 +132,15 @@ type Declaration struct {
 	RebuildingNodeId uint64 `protobuf:"varint,3,opt,name=rebuilding_node_id,json=rebuildingNodeId,proto3" json:"rebuilding_node_id,omitempty"`
 	// Set once its last check has passed, from cluster version 5: the nodes that have reserved it.
 	ApproverIds []uint64 `protobuf:"varint,4,rep,packed,name=approver_ids,json=approverIds,proto3" json:"approver_ids,omitempty"`
-	// Set with approver_ids. If it is one of them, it has stored the approval before any other.
+	// The node to ask whether it has ended, or 0 if that cannot answer. In the notice to a named node it is the sender.
+	// If it is one of approver_ids, it has stored the approval before any other.
 	CoordinatorId uint64 `protobuf:"varint,5,opt,name=coordinator_id,json=coordinatorId,proto3" json:"coordinator_id,omitempty"`
 	// The AbsentNodes.reinstated_node_ids that it results in, for its lost IDs and for those whose pending declarations it cancels.
 	ReinstatedNodeIds []uint64 `protobuf:"varint,6,rep,packed,name=reinstated_node_ids,json=reinstatedNodeIds,proto3" json:"reinstated_node_ids,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Set from cluster version 5. A node may then drop the declaration at any time before its approval, which aborts it.
+	NeedsApproval bool `protobuf:"varint,7,opt,name=needs_approval,json=needsApproval,proto3" json:"needs_approval,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Declaration) Reset() {
@@ -212,6 +215,13 @@ func (x *Declaration) GetReinstatedNodeIds() []uint64 {
 	return nil
 }
 
+func (x *Declaration) GetNeedsApproval() bool {
+	if x != nil {
+		return x.NeedsApproval
+	}
+	return false
+}
+
 // Reservations is a node's durable record of the declarations that are reserved on it.
 type Reservations struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -264,7 +274,7 @@ type InspectionRequest struct {
 	LostNodeIds []uint64 `protobuf:"varint,2,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`
 	// The node lists this in its answers until it is released, or has expired. With approver_ids,
 	// it replaces the reservation of its ID if the node still has that, and does not expire.
-	// Meanwhile the node refuses the named nodes, or all nodes if it is named itself.
+	// With needs_approval, the node meanwhile refuses the named nodes, or all nodes if it is named itself.
 	Reservation *Declaration `protobuf:"bytes,4,opt,name=reservation,proto3" json:"reservation,omitempty"`
 	// The Declaration.id to release, or 0.
 	ReleasedId uint64 `protobuf:"fixed64,5,opt,name=released_id,json=releasedId,proto3" json:"released_id,omitempty"`
@@ -495,14 +505,15 @@ const file_internal_wire_recovery_proto_rawDesc = "" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12#\n" +
 	"\rnode_sequence\x18\x05 \x01(\x04R\fnodeSequence\x12(\n" +
 	"\x10leaving_node_ids\x18\x06 \x03(\x04R\x0eleavingNodeIds\x12.\n" +
-	"\x13reinstated_node_ids\x18\a \x03(\x04R\x11reinstatedNodeIds\"\xe9\x01\n" +
+	"\x13reinstated_node_ids\x18\a \x03(\x04R\x11reinstatedNodeIds\"\x90\x02\n" +
 	"\vDeclaration\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\"\n" +
 	"\rlost_node_ids\x18\x02 \x03(\x04R\vlostNodeIds\x12,\n" +
 	"\x12rebuilding_node_id\x18\x03 \x01(\x04R\x10rebuildingNodeId\x12!\n" +
 	"\fapprover_ids\x18\x04 \x03(\x04R\vapproverIds\x12%\n" +
 	"\x0ecoordinator_id\x18\x05 \x01(\x04R\rcoordinatorId\x12.\n" +
-	"\x13reinstated_node_ids\x18\x06 \x03(\x04R\x11reinstatedNodeIds\"W\n" +
+	"\x13reinstated_node_ids\x18\x06 \x03(\x04R\x11reinstatedNodeIds\x12%\n" +
+	"\x0eneeds_approval\x18\a \x01(\bR\rneedsApproval\"W\n" +
 	"\fReservations\x12G\n" +
 	"\fdeclarations\x18\x01 \x03(\v2#.driftproof.internal.v1.DeclarationR\fdeclarations\"\xbd\x02\n" +
 	"\x11InspectionRequest\x12\"\n" +

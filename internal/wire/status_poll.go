@@ -48,8 +48,15 @@ func (d *Descriptor) isSplitFrom(parent *Descriptor) bool {
 // IsApproved reports whether the declaration's last check has passed. d may be nil.
 func (d *Declaration) IsApproved() bool { return len(d.GetApproverIds()) > 0 }
 
-// DescribePending returns the status's warning about a declaration that awaits a silent approver.
-func (d *Declaration) DescribePending() string {
-	return fmt.Sprintf("the declaration of nodes %v as lost is pending, and they cannot serve until it ends: start the other nodes that are down, "+
-		"or repeat the command while the named nodes are off, or start those and declare the silent node lost", d.LostNodeIds)
+// DescribePendingDeclarations returns the status's warnings about the approved declarations of reports, which may be nil.
+func DescribePendingDeclarations(reports []*NodeReport) (warnings []string) {
+	for _, report := range reports {
+		for _, held := range report.GetDeclarations() {
+			if held.IsApproved() && len(held.LostNodeIds) > 0 {
+				warnings = append(warnings, fmt.Sprintf("the declaration of nodes %v as lost is pending, and they cannot serve until it ends: start the other "+
+					"nodes that are down, or repeat the command while the named nodes are off, or start those and declare the silent node lost", held.LostNodeIds))
+			}
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(warnings)))
 }

@@ -22,7 +22,18 @@ The others cannot tell whether it has, and a record was permanent. Each fix gues
 
 This deletes three special cases: the restarted approver, the lost one and the inactive one.
 
-The model passes with two declarations on three nodes. With restricted coordinators or takeovers, it also passes with three declarations (4.0 million states), and on four nodes. Without those restrictions, four nodes did not finish in 5 minutes.
+**A copy of a declaration does not show that it is undecided.** The first version of this design assumed so, and [stopped healthy nodes](../bugs/stale-declaration-stops-a-healthy-node.md). Each copy now has a way to end:
+
+| Copy | Ends when |
+| --- | --- |
+| A notice, or an unapproved reservation | Its sender answers without it, or is silent for 15 s. The model lets a reservation expire at any moment, so a restart drops it |
+| An approval | An approver answers without it, the node gets a new ID, or all active nodes answer. The holders then run a declaration that names no node, and only reinstates |
+
+So a declaration waits only for an active node, which the status lists and a command can name.
+
+The catalog's lost IDs have no rank, so it [stores only a loss that cannot be canceled](../bugs/catalog-retires-a-reinstated-node.md).
+
+The model passes with two declarations on three nodes. With restricted coordinators or takeovers, it also passes with three declarations, and on four nodes, of which one may be inactive. Without those restrictions, four nodes did not finish in 5 minutes.
 
 ## Options that lost
 
@@ -34,18 +45,22 @@ Those without a mutant were only reasoned about.
 | A further round before the record | It moves the doubt to that round |
 | The second declaration only releases the first | The silent node may have the record, and return (`MERGE_BY_UNION`), also during the rounds (`NO_PROTECTION`) |
 | Ignore the record of a lost node | That node passes it on under its next ID, and through joining nodes |
-| Reinstate with a majority of the nodes | Another silent node may have the record, and store it in the catalog as the controller (`REINSTATE_BY_MAJORITY`) |
+| Reinstate with a majority of the nodes | Another silent node may have the record, and be a voter that the named node's shards or the catalog count |
+| Let `declare-lost` accept the ID of an approver that has left | The operator would have to declare a node that the status no longer lists |
+| Record each abort, and spread it like a loss | A node whose reservation expires does not know whether the coordinator has counted it |
 | Refuse the named nodes only after the approval | They serve with a node that approves late (`NO_REFUSAL_IF_RESERVED`) |
 | Rely on the clock check to stop the named nodes | A resumed process keeps its last result |
 
 ## Cost
 
-- A named node that returns serves nothing while the declaration is pending, and for up to 75 s if the coordinator fails before its approval.
+- A named node that returns serves nothing while the declaration is pending, and for about 20 s if the coordinator fails before its approval. That is a minute if the coordinator is a joining node, which cannot be asked.
+- Before cluster version 5 no node is refused, as in the previous release.
 - A declaration has one more round without a sync, which checks the heartbeats before any node drops them. Each frame costs one atomic load.
-- A declaration whose approver has become lost or inactive no longer completes by itself. It needs one more command, which the status names.
+- A declaration whose approver has become lost or inactive is canceled instead of completed, unless an active node is silent.
 
 ## Limits
 
 - Named nodes that reach no holder keep serving, as after a completed rebuild. A resumed one serves until its first notice, one round trip later.
-- The catalog's lost IDs have no rank. If the silent node is the controller, and has stored the loss there before any other node has recorded it, the reinstated node is retired all the same. The model treats that as the node's retirement at that moment.
+- A node that returns with an old approval stops the named nodes until another approver has answered it.
+- A rebuild that names most of the catalog's voters can reinstate a node whose loss only those had recorded. If the catalog's survivor has that entry, the node is retired. This was only reasoned about.
 - A disk that is lost just after the record is a second failure: three nodes then need a restore.

@@ -87,6 +87,8 @@ type Config struct {
 	NeedsSeedsToGrow func() bool
 	// LacksThirdNode returns wire.NodeReport.LacksThirdNode.
 	LacksThirdNode func() bool
+	// ListPendingDeclarations returns wire.NodeReport.Declarations.
+	ListPendingDeclarations func() []*wire.Declaration
 	// GetAbsentNodes returns the node's record, and OnAbsentNodes is called with each of the controller's.
 	GetAbsentNodes func() *wire.AbsentNodes
 	OnAbsentNodes  func(*wire.AbsentNodes)
@@ -386,6 +388,9 @@ func (a *Agent) BuildReport() *wire.NodeReport {
 	a.addRecoveryState(report, replicas)
 	report.WaitingReplicas = listWaitingReplicas(replicas)
 	a.addLosses(report)
+	if a.config.ListPendingDeclarations != nil {
+		report.Declarations = a.config.ListPendingDeclarations()
+	}
 	report.NeedsSeedsToGrow = a.config.NeedsSeedsToGrow != nil && a.config.NeedsSeedsToGrow()
 	report.LacksThirdNode = a.config.LacksThirdNode != nil && a.config.LacksThirdNode()
 	if a.config.VersionGate != nil {

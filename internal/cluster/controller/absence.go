@@ -9,10 +9,14 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// storeLostNodes commits the IDs that a node has reported as lost.
-func (s *termState) storeLostNodes(ctx context.Context, ids []uint64) error {
+// storeLostNodes commits the IDs that report lists as lost.
+func (s *termState) storeLostNodes(ctx context.Context, report *wire.NodeReport) error {
+	ids := report.LostNodeIds
+	if s.config.MergeLosses != nil {
+		ids = s.config.MergeLosses(report)
+	}
 	for _, id := range ids {
-		if !s.cluster.canBecomeLost(keyspace.NodeID(id)) {
+		if !s.cluster.canBecomeLost(id, report) {
 			continue
 		}
 		stored, err := s.catalog.MarkNodeLost(ctx, keyspace.NodeID(id))
@@ -24,11 +28,20 @@ func (s *termState) storeLostNodes(ctx context.Context, ids []uint64) error {
 	return nil
 }
 
-func (c *cluster) canBecomeLost(id keyspace.NodeID) bool {
+// canBecomeLost requires that most voters of the catalog have recorded the loss that report has. The catalog's record is
+// permanent, and until then a declaration of the nodes that have recorded it could reinstate id (S3).
+func (c *cluster) canBecomeLost(id uint64, report *wire.NodeReport) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	entry := c.nodesByID[id]
-	return entry != nil && !entry.isLost
+	entry, catalogShard := c.nodesByID[keyspace.NodeID(id)], c.shardsByID[keyspace.CatalogShard]
+	if entry == nil || entry.isLost || catalogShard == nil {
+		return false
+	}
+	rank := wire.RankLosses(report)[id]
+	return catalogShard.route.Shard.HasQuorum(func(replica *wire.Replica) bool {
+		voter := c.nodesByID[replica.Node()]
+		return replica.NodeId == report.Node.Id || (voter != nil && wire.RankLosses(voter.report)[id] == rank)
+	})
 }
 
 // isZoneReturning reports whether a node of zone has just ended a long silence. The zone's other nodes probably follow, and a repair

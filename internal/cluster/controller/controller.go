@@ -65,8 +65,6 @@ type Config struct {
 	CheckAddress func(node keyspace.NodeID, address string) error
 	// MergeLosses, if not nil, returns the lost IDs of a report that no reinstatement supersedes (S3).
 	MergeLosses func(wire.LossRecord) []uint64
-	// ListWarnings, if not nil, returns the node's own warnings for the status.
-	ListWarnings func() []string
 	// Restorer runs the restores from a URL.
 	Restorer restore.Node
 	// HasRestarted is catalog.Config.HasRestarted.

@@ -42,7 +42,7 @@ func (c *cluster) summarizeNodes(now time.Time) status.Summary {
 			reports = append(reports, entry.report)
 		}
 	}
-	return status.SummarizeReports(reports, c.safePoint.GetTimestamp(), c.listBlockedSteps(now))
+	return status.SummarizeReports(reports, c.safePoint.GetTimestamp(), append(wire.DescribePendingDeclarations(reports), c.listBlockedSteps(now)...))
 }
 
 func (c *cluster) listLargestShards() (largest []*wire.ShardSummary) {
@@ -67,9 +67,6 @@ func (s *shardEntry) summarize() *wire.ShardSummary {
 func (s *termState) summarizeNodes(now time.Time) status.Summary {
 	current := s.cluster.summarizeNodes(now)
 	current.Warnings = append(current.Warnings, s.listStandaloneWarnings(now)...)
-	if s.config.ListWarnings != nil {
-		current.Warnings = append(current.Warnings, s.config.ListWarnings()...)
-	}
 	_, backupWarnings := s.backup.GetSummary()
 	current.Warnings = append(current.Warnings, backupWarnings...)
 	current.Traffic.UnixMs = s.config.Clock.Read().Timestamp().Time().UnixMilli()

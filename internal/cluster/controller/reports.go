@@ -106,6 +106,7 @@ func (c *cluster) recordReport(entry *nodeEntry, report *wire.NodeReport, now ti
 	}
 	entry.report.VacatedVersion, entry.report.DirectoryVersion = report.VacatedVersion, report.DirectoryVersion
 	entry.report.CaughtUpShardIds, entry.report.DelaysWrites = report.CaughtUpShardIds, report.DelaysWrites
+	entry.report.Declarations, entry.report.LostNodeIds, entry.report.ReinstatedNodeIds = report.Declarations, report.LostNodeIds, report.ReinstatedNodeIds
 	c.claims[entry.node.Address] = addressClaim{diskToken: entry.node.DiskToken, activeAt: now}
 	if report.BaseSequence == 0 {
 		for id := range entry.servedTerms {

@@ -209,11 +209,7 @@ func (s *termState) applyReport(ctx context.Context, report *wire.NodeReport) (*
 			return nil, err
 		}
 	}
-	lostIDs := report.LostNodeIds
-	if s.config.MergeLosses != nil {
-		lostIDs = s.config.MergeLosses(report)
-	}
-	if err := s.storeLostNodes(ctx, lostIDs); err != nil {
+	if err := s.storeLostNodes(ctx, report); err != nil {
 		return nil, err
 	}
 	now := s.config.Runtime.Now()

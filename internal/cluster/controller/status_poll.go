@@ -21,13 +21,7 @@ type StatusPoll struct {
 func NewStatusPoll(clusterID string, nodes []*wire.Node, reports []*wire.NodeReport, now time.Time) *StatusPoll {
 	stored, isLost := storedState{clusterID: clusterID}, map[uint64]bool{}
 	loss := &lossState{held: wire.HeldDescriptors{}, isDeclared: map[uint64]bool{}}
-	var warnings []string
 	for _, report := range reports {
-		for _, declaration := range report.GetDeclarations() {
-			if declaration.IsApproved() {
-				warnings = append(warnings, declaration.DescribePending())
-			}
-		}
 		for _, id := range report.GetLostNodeIds() {
 			isLost[id] = true
 		}
@@ -49,7 +43,7 @@ func NewStatusPoll(clusterID string, nodes []*wire.Node, reports []*wire.NodeRep
 		}
 	}
 	loss.hasGaps, c.lossState = c.shards.countGaps() > 0, loss
-	return &StatusPoll{cluster: c, takenAt: now, warnings: slices.Compact(slices.Sorted(slices.Values(warnings)))}
+	return &StatusPoll{cluster: c, takenAt: now, warnings: wire.DescribePendingDeclarations(reports)}
 }
 
 // AddDirectory adds the descriptors that are newer than those of the nodes that have answered.

@@ -10,8 +10,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/base/clusterversion"
-	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -20,7 +18,7 @@ const takeoverDelay, takeoverSpacing = storageRetryPeriod, time.Second
 
 // approve runs the third round.
 func (d *declaration) approve(ctx context.Context) error {
-	if !d.node.GetVersionGate().IsActive(clusterversion.Guarded) {
+	if !d.NeedsApproval {
 		return nil
 	}
 	approved := d.CloneVT()
@@ -97,19 +95,15 @@ func containsAll(ids, required []uint64) bool {
 // hasEndedElsewhere asks one random approver. A node that has missed the release would otherwise refuse the named nodes
 // until its takeover, which takes minutes in a large cluster.
 func (n *Node) hasEndedElsewhere(ctx context.Context, held *wire.Declaration) bool {
-	id := held.ApproverIds[n.config.Runtime.Uint64()%uint64(len(held.ApproverIds))]
-	address, isKnown := n.router.FindAddress(keyspace.NodeID(id))
-	if !isKnown {
-		return false
-	}
-	report := n.inspectNode(ctx, &wire.Node{Id: id, Address: address}, &wire.InspectionRequest{}, 0)
+	report := n.inspectNodeByID(ctx, held.ApproverIds[n.config.Runtime.Uint64()%uint64(len(held.ApproverIds))], &wire.InspectionRequest{})
 	return report != nil && findDeclaration(report.Declarations, held.Id) == nil
 }
 
-// completeDeclarations ends each declaration that this node has approved, until ctx is done.
+// completeDeclarations ends each declaration that this node holds, until ctx is done.
 func (n *Node) completeDeclarations(ctx context.Context) error {
 	runtime, takeoverTimes := n.config.Runtime, map[uint64]time.Time{}
 	for runtime.WaitForTick(ctx, takeoverSpacing) == nil {
+		n.confirmReservations(ctx)
 		for _, held := range n.listReservations() {
 			delay := takeoverDelay + time.Duration(slices.Index(held.ApproverIds, n.directory.Identity().NodeId))*takeoverSpacing
 			switch takeoverAt, isScheduled := takeoverTimes[held.Id]; {
@@ -118,7 +112,9 @@ func (n *Node) completeDeclarations(ctx context.Context) error {
 				takeoverTimes[held.Id] = runtime.Now().Add(delay)
 			case runtime.Now().After(takeoverAt) || n.hasEndedElsewhere(ctx, held):
 				delete(takeoverTimes, held.Id)
-				if n.collectApprovals(ctx, held, &wire.InspectionRequest{WithdrawnId: held.Id}) == nil && len(n.membership.MergeLosses(held)) > 0 {
+				if err := n.collectApprovals(ctx, held, &wire.InspectionRequest{WithdrawnId: held.Id}); wire.CodeOf(err) == wire.Code_CODE_OUTCOME_UNKNOWN {
+					n.cancelPendingDeclarations(ctx)
+				} else if err == nil && len(n.membership.MergeLosses(held)) > 0 {
 					(&declaration{Declaration: held, node: n}).announceLost(ctx, "the declaration's coordinator has not completed it")
 				}
 			}

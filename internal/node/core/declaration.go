@@ -9,6 +9,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/driftproof/driftproof/internal/base/clusterversion"
 	"github.com/driftproof/driftproof/internal/base/task"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -31,6 +32,10 @@ func (n *Node) beginDeclaration(ctx context.Context, ids []uint64) *declaration 
 	d := &declaration{
 		Declaration: &wire.Declaration{Id: n.config.Runtime.Uint64(), LostNodeIds: ids}, node: n,
 		nodes: nodes, reports: n.inspectNodes(ctx, nodes, &wire.InspectionRequest{}, silenceRetryPeriod),
+	}
+	d.NeedsApproval = n.GetVersionGate().IsActive(clusterversion.Guarded)
+	if current := n.current.Load(); current != nil && d.NeedsApproval {
+		d.CoordinatorId = uint64(current.id)
 	}
 	d.rankLosses()
 	d.removeSupersededIDs()

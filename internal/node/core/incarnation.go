@@ -237,7 +237,6 @@ func (c *incarnation) startControl() {
 		HasRestarted:    c.node.directory.HasRestarted(),
 		CheckAddress:    c.node.membership.CheckAddress,
 		MergeLosses:     c.node.membership.MergeLosses,
-		ListWarnings:    c.node.describePendingDeclarations,
 		ProbeStandalone: c.node.membership.ProbeStandalone,
 		Plan:            c.node.directory.Identity().Plan,
 		Logger:          c.logger,
@@ -271,6 +270,7 @@ func (c *incarnation) startControl() {
 			c.node.membership.AnnounceAbsentNodes(c.tasks.ctx)
 			c.tasks.fail(nil)
 		},
+		ListPendingDeclarations: c.node.listPendingDeclarations,
 	})
 	c.tasks.group.Go(func() { c.controller.Run(c.tasks.ctx) })
 	c.tasks.group.Go(func() { reporter.Run(c.tasks.ctx) })

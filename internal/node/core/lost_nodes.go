@@ -57,10 +57,14 @@ func (n *Node) declareLost(ctx context.Context, ids []uint64, cause string) (unc
 	return d.announceLost(ctx, cause), nil
 }
 
-// announceLost makes every node record the declaration.
 func (d *declaration) announceLost(ctx context.Context, cause string) (unconfirmed []*wire.Node) {
+	d.node.config.Logger.Warn("declaring nodes lost", "lost_node_ids", d.LostNodeIds, "cause", cause)
+	return d.announce(ctx)
+}
+
+// announce makes every node record the declaration.
+func (d *declaration) announce(ctx context.Context) (unconfirmed []*wire.Node) {
 	n, ids := d.node, d.LostNodeIds
-	n.config.Logger.Warn("declaring nodes lost", "lost_node_ids", ids, "cause", cause)
 	nodes := slices.DeleteFunc(n.membership.ListActiveNodes(), func(node *wire.Node) bool { return slices.Contains(ids, node.Id) })
 	reports := make([]*wire.NodeReport, len(nodes))
 	task.RunParallel(n.config.Runtime, len(nodes), len(nodes), func(index int) {

@@ -5,13 +5,14 @@ package core
 // that answer show that they lack the record, and ignore it while they hold the second declaration.
 
 import (
+	"context"
 	"maps"
 	"slices"
 
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// rankLosses derives the declaration's result from the first round. It reinstates the pending IDs if one of them answers.
+// rankLosses derives the declaration's result from the first round. It reinstates the pending IDs if all active nodes answer or are named.
 func (d *declaration) rankLosses() {
 	recorded, approved := wire.RankLosses(d.reports...), wire.LossRanks{}
 	for _, report := range d.reports {
@@ -20,7 +21,7 @@ func (d *declaration) rankLosses() {
 	d.pendingIDs = slices.DeleteFunc(slices.Sorted(maps.Keys(approved)), func(id uint64) bool {
 		return recorded.IsLost(id) || slices.Contains(d.LostNodeIds, id)
 	})
-	d.isReinstating = slices.ContainsFunc(d.pendingIDs, d.hasAnswered) && d.findSilentNode() == nil
+	d.isReinstating = len(d.pendingIDs) > 0 && d.findSilentNode() == nil
 	result := wire.LossRanks{}
 	for _, id := range d.LostNodeIds {
 		result[id] = max(recorded[id], approved[id])
@@ -33,6 +34,16 @@ func (d *declaration) rankLosses() {
 		}
 	}
 	d.LostNodeIds, d.ReinstatedNodeIds = result.Encode()
+}
+
+// cancelPendingDeclarations runs a declaration that names no node, which succeeds if all active nodes answer.
+// So a declaration does not wait for an approver that has left the cluster, and that no command could name.
+func (n *Node) cancelPendingDeclarations(ctx context.Context) {
+	d := n.beginDeclaration(ctx, nil)
+	defer d.end()
+	if d.isReinstating && d.reserve(ctx, func() error { return nil }) == nil {
+		d.announce(ctx)
+	}
 }
 
 // findSilentNode returns an active node that is not named and has not answered, or nil.

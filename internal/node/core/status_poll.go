@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/base/task"
 	"github.com/driftproof/driftproof/internal/cluster/agent"
 	"github.com/driftproof/driftproof/internal/cluster/controller"
@@ -130,6 +131,15 @@ func (n *Node) inspectNode(ctx context.Context, node *wire.Node, request *wire.I
 			return answer
 		}
 	}
+}
+
+// inspectNodeByID makes one attempt, at the address that the router has for id.
+func (n *Node) inspectNodeByID(ctx context.Context, id uint64, request *wire.InspectionRequest) *wire.NodeReport {
+	address, isKnown := n.router.FindAddress(keyspace.NodeID(id))
+	if !isKnown {
+		return nil
+	}
+	return n.inspectNode(ctx, &wire.Node{Id: id, Address: address}, request, 0)
 }
 
 // inspectNodes returns the result of inspectNode for each node.

@@ -126,7 +126,7 @@ func TestNodeThatHasMissedAReleaseAdmitsTheNamedNodeSoon(t *testing.T) {
 	runScenario(t, Config{}, func(c *Cluster) {
 		client, tenant, _ := createTenantWithKey(c)
 		holder, named, other := c.Nodes[0], c.Nodes[1], c.Nodes[2]
-		declaration := &wire.Declaration{Id: 1, LostNodeIds: []uint64{uint64(named.id)}}
+		declaration := &wire.Declaration{Id: 1, LostNodeIds: []uint64{uint64(named.id)}, NeedsApproval: true}
 		for _, approverIDs := range [][]uint64{nil, append(slices.Repeat([]uint64{uint64(other.id)}, 300), uint64(holder.id))} {
 			declaration.ApproverIds = approverIDs
 			require.NoError(c, submitToNode(c, holder, wire.Operation_OPERATION_INSPECT_NODE, &wire.InspectionRequest{Reservation: declaration}).Err())
