@@ -88,7 +88,7 @@ func (h *History) readFile(path string) error {
 	h.Headers = []Header{reader.Header}
 
 	pendingIndexes := map[CallID]int{}
-	err = reader.visitRecords(func(id CallID, record *Record) {
+	err = reader.visitRecords(blocksPerCore*runtime.GOMAXPROCS(0), func(id CallID, record *Record) {
 		if index, isPending := pendingIndexes[id]; isPending {
 			h.Records[index] = record
 			delete(pendingIndexes, id)
@@ -121,8 +121,9 @@ func NewReader(input io.Reader) (_ *Reader, err error) {
 }
 
 // VisitEntries calls visit for each Writer.Begin and Writer.Finish in order, up to the end marker.
+// It reads no block ahead, so it can follow a file that is being written.
 func (r *Reader) VisitEntries(visit func(CallID, Record)) error {
-	return r.visitRecords(func(id CallID, record *Record) { visit(id, *record) })
+	return r.visitRecords(1, func(id CallID, record *Record) { visit(id, *record) })
 }
 
 type entry struct {
@@ -137,9 +138,9 @@ type decodedBlock struct {
 	err     error
 }
 
-// visitRecords is VisitEntries with records that visit may keep. It decodes blocks in parallel.
-func (r *Reader) visitRecords(visit func(CallID, *Record)) error {
-	blocks := make([]decodedBlock, blocksPerCore*runtime.GOMAXPROCS(0))
+// visitRecords is VisitEntries with records that visit may keep. It decodes blockCount blocks in parallel.
+func (r *Reader) visitRecords(blockCount int, visit func(CallID, *Record)) error {
+	blocks := make([]decodedBlock, blockCount)
 	for {
 		var decoders sync.WaitGroup
 		for index := range blocks {
