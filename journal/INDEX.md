@@ -36,6 +36,7 @@
 - [Telling a complete export from other input](decisions/export-markers.md)
 - [Fair queueing between tenants](decisions/fair-queueing.md)
 - [A leader reads old entries on another task](decisions/fetching-log-entries.md)
+- [Relieving the fleet's busy replica sets](decisions/fleet-placement.md)
 - [Finding garbage, and scanning past it](decisions/garbage-index.md)
 - [A stop that fails no request](decisions/graceful-stop.md)
 - [One health state](decisions/health-state.md)
@@ -43,13 +44,16 @@
 - [Huge pages gained too little](decisions/huge-pages.md)
 - [An idempotency key without a tenant ID, after the name's re-creation](decisions/idempotency-keys-by-name.md)
 - [IDs after a rollback of all disks](decisions/ids-after-a-rollback.md)
+- [Making an import's check for later writes cheap](decisions/import-checks-for-later-writes.md)
 - [The cost of a request before the store](decisions/interface-cost.md)
 - [One node admits a large batch](decisions/large-batch-admission.md)
 - [`parcel` with 6.5 KiB values](decisions/large-values.md)
+- [A leadership moves only if the gain lasts](decisions/lasting-leaderships.md)
 - [Requests that arrive after their caller has given up](decisions/late-requests.md)
 - [Modelling the lease protocol](decisions/lease-model.md)
 - [A slow upload lends its memory](decisions/lending-upload-memory.md)
 - [The load generator's cost and isolation](decisions/load-generator.md)
+- [Loading in blocks, and reading back by scans](decisions/loading-and-reading-back.md)
 - [A returning node catches up from the log](decisions/log-retention.md)
 - [Lost and displaced nodes](decisions/lost-and-displaced-nodes.md)
 - [Lowering the retention needs a confirmation](decisions/lowering-the-retention.md)
@@ -63,6 +67,7 @@
 - [Packets between nodes at the fleet's rate](decisions/packets-between-nodes.md)
 - [A round of the backup may write partial manifests](decisions/partial-manifests.md)
 - [The node-to-node transport](decisions/peer-transport.md)
+- [Pending declarations](decisions/pending-declarations.md)
 - [Capacity from congestion, and placement at rest](decisions/placement-at-rest.md)
 - [Balancing by measured speed, which lost](decisions/placement-by-capacity.md)
 - [Placement by cost and benefit](decisions/placement-cost-and-benefit.md)
@@ -77,9 +82,11 @@
 - [Deleting a range by ordinary tombstones](decisions/range-deletion.md)
 - [Rate limits and monitoring](decisions/rate-limits-and-monitoring.md)
 - [Confirming current reads by probes between nodes](decisions/read-probes.md)
+- [Reads go first in a round](decisions/reads-before-writes.md)
 - [Large reads without a gate on the heap](decisions/reads-of-large-values.md)
 - [Rebuilding a shard that has lost its majority](decisions/rebuild.md)
 - [A returning node leads each shard that has caught up, and the cleaner waits](decisions/recovery-under-load.md)
+- [The request path on busy two-core machines](decisions/request-path-on-two-cores.md)
 - [The request path, one change at a time](decisions/request-path.md)
 - [Modelling the restart rule](decisions/restart-model.md)
 - [Restarting on a disk that may be old](decisions/restart-recovery.md)
@@ -94,9 +101,11 @@
 - [Short leases and exit notices](decisions/short-leases.md)
 - [Deterministic simulation](decisions/simulation.md)
 - [Slow and half-connected nodes](decisions/slow-nodes.md)
+- [Small Raft snapshots are batches that share a flush](decisions/small-snapshots-as-batches.md)
 - [Leaving values from 256 bytes on in the log](decisions/small-values-in-the-log.md)
 - [Installing a Raft snapshot](decisions/snapshot-ingestion.md)
 - [Limits and lifetime of snapshots](decisions/snapshot-limits.md)
+- [A Raft snapshot has a window of chunks in flight, and a follower may send it](decisions/snapshot-pipeline.md)
 - [Splits, merges and replicas without state](decisions/splits-and-merges.md)
 - [Standard terms in the code, and one backoff type](decisions/standard-terms.md)
 - [Each placement step reports its progress or its refusal](decisions/steps-report-progress.md)
@@ -113,6 +122,7 @@
 - [One node holds all shards until there are three](decisions/unreplicated-clusters.md)
 - [Memory that slow callers cannot take](decisions/upload-reserve-and-watch-limit.md)
 - [Writing a large value once](decisions/value-files.md)
+- [A shed request waits in the client](decisions/waiting-after-a-refusal.md)
 - [A watch is a long-polling read](decisions/watch.md)
 - [Rounds for reads, and fewer for writes](decisions/write-rounds.md)
 
@@ -124,6 +134,7 @@
 - [Figures of earlier builds](measurements/earlier-figures.md)
 - [The fleet's peak on 30 machines, and a tenth of the fleet](measurements/fleet-at-rest.md)
 - [The peak rate on 15 to 600 machines](measurements/fleet-peak.md)
+- [Where the time goes on the fleet, at cluster version 5](measurements/fleet-tail.md)
 - [Running on 15 to 600 machines](measurements/fleet.md)
 - [Overload, and floods of large and slow requests](measurements/floods-of-large-values.md)
 - [Go's garbage collector](measurements/go-garbage-collector.md)
@@ -213,8 +224,10 @@
 - [Repeated bulk writes stalled a worker](bugs/bulk-retries-stall-the-worker.md)
 - [A counter did not expire while callers added to it](bugs/busy-key-never-expires.md)
 - [The documented replacement of the CA split the cluster](bugs/ca-replacement-splits-cluster.md)
+- [Callers that retried at once starved their own client](bugs/callers-without-backoff-starve-the-client.md)
 - [A canceled rollback kept writing, during and after its undo](bugs/canceled-rollback-keeps-writing.md)
 - [A canceled `RunTransaction` did not match `context.Canceled`](bugs/canceled-transaction-is-unavailable.md)
+- [The catalog retires a reinstated node](bugs/catalog-retires-a-reinstated-node.md)
 - [A shrinking catalog removed a voter that its majority needed](bugs/catalog-shrinks-without-a-live-majority.md)
 - [The catalog lost a zone, or had its majority in one](bugs/catalog-zones.md)
 - [A nearly full follower exits while it catches up on small values](bugs/catch-up-compactions-exhaust-disk.md)
@@ -230,6 +243,7 @@
 - [The CLI could not release a snapshot with a deleted tenant's token](bugs/cli-deleted-tenant-snapshot.md)
 - [The CLI could not continue a scan of a deleted tenant](bugs/cli-page-token-after-deletion.md)
 - [A Go client keeps dialing a removed node](bugs/client-dials-a-removed-node.md)
+- [A Python or Node.js write could apply twice after a jump of the cluster's time](bugs/client-repeat-after-a-time-jump.md)
 - [The Python and Node.js clients aborted slow transfers, and Python lost an early refusal](bugs/clients-abort-slow-transfers.md)
 - [The Python and Node.js clients took a proxy's response for a node's](bugs/clients-trust-foreign-responses.md)
 - [A clone wrote into the original's backup](bugs/clone-continues-backup.md)
@@ -286,6 +300,7 @@
 - [One rate-limited tenant failed every incremental backup](bugs/empty-pages-under-rate-limit.md)
 - [Empty requests took 200 times their size](bugs/empty-requests.md)
 - [An ended exact snapshot kept its space beside an ordinary snapshot](bugs/ended-hold-beside-a-snapshot.md)
+- [Equal jitter on all nodes kept the leaderships moving](bugs/equal-jitter-moves-leaderships.md)
 - [A node erased the last copy of a split's right half](bugs/erased-survivor.md)
 - [Beyond 1,024 watches of an idle key, resolved timestamps stood still](bugs/excess-watches-never-resolve.md)
 - [An excluded voter without its replica blocked `declare-lost`](bugs/excluded-voter-blocks-declaration.md)
@@ -339,6 +354,7 @@
 - [Idle health watches used up the memory for small calls](bugs/idle-health-watches.md)
 - [A rollback to disks from before an upgrade issued IDs again](bugs/ids-after-repeated-upgrade.md)
 - [`null` fields and an `Idempotency-Key` were ignored](bugs/ignored-input.md)
+- [An import failed beside a busy key](bugs/import-fails-beside-a-busy-key.md)
 - [A failed export imported as an empty one](bugs/import-of-failed-export.md)
 - [`import` could not load a valid export with a large key group](bugs/import-of-large-key-group.md)
 - [Import accepted an export with a replaced line](bugs/import-of-replaced-line.md)
@@ -367,10 +383,12 @@
 - [A late change of a retention or a limit reached the name's next tenant](bugs/late-setting-reaches-a-successor.md)
 - [A late request undid a later retention, limit or backup](bugs/late-setting-undoes-later-one.md)
 - [The latency warning started at half its threshold](bugs/latency-warning-below-threshold.md)
+- [A change of leader repeated the copy of a shard that takes writes](bugs/leader-change-repeats-a-busy-copy.md)
 - [Each change of leader discarded the copy in progress](bugs/leader-change-restarts-copy.md)
 - [Beside slow disks, a leader never hands over](bugs/leader-waits-for-a-fast-successor.md)
 - [A node that caught up lost hundreds of leaderships at once](bugs/leaderships-lost-in-catch-up.md)
 - [A learner kept a lost voter in its shard](bugs/learner-delayed-repair.md)
+- [A learner's snapshot kept a restarted node from becoming ready](bugs/learner-snapshot-delays-readiness.md)
 - [A node deleted a snapshot that a caller had listed](bugs/listed-snapshot-is-deleted.md)
 - [A running node was declared lost](bugs/live-node-declared-lost.md)
 - [The nodes of a local cluster inherited another cluster's certificates](bugs/local-cluster-inherits-certificates.md)
@@ -431,10 +449,11 @@
 - [A clock error during a partition started cleanup early](bugs/partition-shortens-retention.md)
 - [A pause of the process closed its client streams](bugs/pause-closes-client-streams.md)
 - [A pause during a sync counted as a stalled disk](bugs/pause-counts-as-disk-stall.md)
+- [A resumed node applied requests that their callers had abandoned](bugs/paused-node-applies-abandoned-requests.md)
 - [A paused observer process kept its node from exiting](bugs/paused-observer-blocks-exit.md)
 - [A flood evicted a peer's connection before its first call](bugs/peer-evicted-before-first-call.md)
-- [A pending declaration blocks the declaration of its last approver (open)](bugs/pending-declaration-blocks-another.md)
-- [A pending declaration retires a node that has returned (partly open)](bugs/pending-declaration-retires-a-returned-node.md)
+- [A pending declaration blocks the declaration of its last approver](bugs/pending-declaration-blocks-another.md)
+- [A pending declaration retires a node that has returned](bugs/pending-declaration-retires-a-returned-node.md)
 - [After a Raft snapshot, blob file rewrites exhausted the disk](bugs/pinned-rewrites-exhaust-disk.md)
 - [Transactions across shards escaped admission and the stored quota](bugs/prepares-escape-admission.md)
 - [A rollback printed a line before its start, and then overwrote a client's write](bugs/progress-precedes-rollback-start.md)
@@ -465,6 +484,7 @@
 - [A session went backwards after `condition_failed`](bugs/refusal-without-timestamp.md)
 - [A change that had got `condition_failed` was applied later](bugs/refused-change-applies-later.md)
 - [A copy from before a cluster's growth served alone at a new address](bugs/refused-copy-confirms-small-cluster.md)
+- [An idle client's transaction across shards used its tenant's limit twice](bugs/refused-first-attempt-uses-quota.md)
 - [Refused puts kept a full tenant from deleting](bugs/refused-puts-starve-deletes.md)
 - [An idle shard refused a read as below the watermark, and then answered it](bugs/refused-read-is-answered-later.md)
 - [A rebuild declared its nodes lost, and then reported a plain refusal](bugs/refused-rebuild-has-declared.md)
@@ -495,6 +515,7 @@
 - [A resumed restore undid the operator's settings](bugs/resumed-restore-resets-settings.md)
 - [A decommissioned node received the only replica of a shard](bugs/retired-node-received-replicas.md)
 - [Retry records passed both byte quotas](bugs/retry-records-bypass-byte-quotas.md)
+- [A returning zone connects to every node at once](bugs/returning-zone-connects-to-every-node.md)
 - [A revocation is unconfirmed just after a node's restart](bugs/revocation-misses-a-restarted-node.md)
 - [A revoked token's control reads in progress were answered](bugs/revoked-control-read.md)
 - [Clients with a revoked token kept all other callers out](bugs/revoked-fleet-blocks-handshakes.md)
@@ -547,12 +568,16 @@
 - [A sole voter served a disk that it knew to be old](bugs/sole-voter-serves-old-disk.md)
 - [With slow syncs, a voter campaigned against the candidate that it had just supported](bugs/split-votes-with-slow-syncs.md)
 - [A shard did not split while a member was down](bugs/split-waits-for-a-member-that-is-down.md)
+- [A drifting range split faster than it merged](bugs/splits-outpace-merges.md)
+- [A stale copy of a declaration stops a healthy node](bugs/stale-declaration-stops-a-healthy-node.md)
 - [A stale cached name refused a healthy successor](bugs/stale-name.md)
 - [A stale next cursor file skipped changes](bugs/stale-next-cursor-skips-changes.md)
 - [A current read was stale after a pause that froze the monotonic clock](bugs/stale-read-after-frozen-clock.md)
 - [A stale copy of an earlier plan refused every rebuild](bugs/stale-shown-plan.md)
+- [One stall failed an import beside a busy key](bugs/stall-fails-an-import-beside-a-busy-key.md)
 - [A leader whose disk stalled just after a follower's pause kept its shards](bugs/stalled-leader-beside-an-excluded-peer.md)
 - [A stalled node blocked its own repair](bugs/stalled-receiver-blocks-copies.md)
+- [A stalled receiver kept a task for each repeated snapshot header](bugs/stalled-receiver-keeps-snapshot-headers.md)
 - [Four stalled tenants blocked all calls of a Node.js client](bugs/stalled-tenants-block-nodejs-client.md)
 - [A stalled watch ended the other calls on its connection](bugs/stalled-watch-closes-connection.md)
 - [One stalled disk failed every backup](bugs/stalled-worker-holds-requests.md)

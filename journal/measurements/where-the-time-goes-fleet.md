@@ -1,7 +1,7 @@
 # Where the time goes on the fleet
 
 **432 two-core machines held 299 million keys and served 800,000 operations a second with 99.86% success, and 99.43% through three faults.** The goals are 99.99% and 99.9% on 600 machines, and are missed.
-A cluster could have at most 500 machines, those for the load included, so each server had 1.39 times the load and the data of the target's. This is one run.
+A cluster could have at most 500 machines, those for the load included, so each server had 1.39 times the load and the data of the target's. This is one run. [A later one](fleet-tail.md) repeats it at cluster version 5.
 
 ## Questions for separate machines
 
