@@ -4,7 +4,7 @@ Found by the model that designed [the reinstatement](../decisions/pending-declar
 
 **Cause.** A node's record of a loss can become void, but the catalog's is permanent. The controller stored it after the first report.
 
-**Fix.** It waits until a majority of the catalog's voters have reported the loss. A declaration needs the answers of such a majority, so one of them shows the loss, and nothing reinstates the node.
+**Fix.** It waits until a majority of the catalog's voters have reported the loss. A declaration needs the answers of such a majority, as does a rebuild, so one of them shows the loss, and nothing reinstates the node.
 A rank in the catalog was not built: the controller, the address book and the placement all rely on a retirement being permanent.
 
 **Test.** `TestCatalogRetiresNoReinstatedNode`. The model's mutant is `STORE_WITHOUT_MAJORITY`.

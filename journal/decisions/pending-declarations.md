@@ -33,7 +33,7 @@ So a declaration waits only for an active node, which the status lists and a com
 
 The catalog's lost IDs have no rank, so it [stores only a loss that cannot be canceled](../bugs/catalog-retires-a-reinstated-node.md).
 
-The model passes with two declarations on three nodes. With restricted coordinators or takeovers, it also passes with three declarations, and on four nodes, of which one may be inactive. Without those restrictions, four nodes did not finish in 5 minutes.
+The model passes with two declarations on three nodes. With restricted coordinators or takeovers, it also passes with three declarations (28 million states, 4 minutes), and on four nodes, of which one may be inactive. Without those restrictions, four nodes did not finish in 5 minutes.
 
 ## Options that lost
 
@@ -62,5 +62,5 @@ Those without a mutant were only reasoned about.
 
 - Named nodes that reach no holder keep serving, as after a completed rebuild. A resumed one serves until its first notice, one round trip later.
 - A node that returns with an old approval stops the named nodes until another approver has answered it.
-- A rebuild that names most of the catalog's voters can reinstate a node whose loss only those had recorded. If the catalog's survivor has that entry, the node is retired. This was only reasoned about.
+- An approver whose rollback no peer detects (S4) can [abort a recorded declaration](../bugs/rolled-back-approver-aborts-a-declaration.md).
 - A disk that is lost just after the record is a second failure: three nodes then need a restore.

@@ -86,7 +86,7 @@ func (c *incarnation) handleInspection(encoded *wire.Request) (*wire.NodeReport,
 	if err != nil {
 		return nil, err
 	}
-	report.LivePeerIds = c.store.ListLivePeerIDs()
+	report.LivePeerIds, report.VerifiedTime = c.store.ListLivePeerIDs(), uint64(c.store.ReadVerifiedTime())
 	return report, c.statusPollCache.inspectionPager.AddStoreState(report, c.store, request.Cursor, runtime.Uint64)
 }
 

@@ -56,6 +56,9 @@ func TestInterruptedDeclarationHasNoLateEffect(t *testing.T) {
 				named, originalID := c.Nodes[0], c.Nodes[0].id
 				interruptDeclaration(c, test.isInterrupted)
 				require.Equal(c, test.isLost, named.id != originalID)
+				// A node that is still refused keeps its ID too.
+				require.Subset(c, c.Nodes[len(c.Nodes)-1:], listHolders(c), "the declaration has not ended without its coordinator")
+				require.NotEmpty(c, inspectNode(c, named).LivePeerIds, "the named node takes no frames")
 				c.HealNetwork()
 				c.Sleep(20 * time.Second)
 				require.Equal(c, test.isLost, named.id != originalID, "the coordinator's return has changed the outcome")

@@ -12,14 +12,14 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-func listHeldDeclarations(c *Cluster, node *Node) []*wire.Declaration {
+func inspectNode(c *Cluster, node *Node) *wire.NodeReport {
 	report := &wire.NodeReport{}
 	require.NoError(c, submitToNode(c, node, wire.Operation_OPERATION_INSPECT_NODE, &wire.InspectionRequest{}).DecodeResult(report))
-	return report.Declarations
+	return report
 }
 
 func listHolders(c *Cluster) []*Node {
-	return slices.DeleteFunc(slices.Clone(c.Nodes), func(node *Node) bool { return !node.IsOpen() || len(listHeldDeclarations(c, node)) == 0 })
+	return slices.DeleteFunc(slices.Clone(c.Nodes), func(node *Node) bool { return !node.IsOpen() || len(inspectNode(c, node).Declarations) == 0 })
 }
 
 func findCatalogLeader(c *Cluster) *Node {
@@ -186,4 +186,28 @@ func runDeclarationWithReturningNode(c *Cluster) {
 	if !isWiped {
 		require.True(c, client.Write(tenant, "key", Write{}).IsServed())
 	}
+}
+
+// The coordinator alone has recorded the loss. An approver then starts on a disk from before its approval, while the others ask it.
+func TestRolledBackApproverAbortsNoRecordedDeclaration(t *testing.T) {
+	runScenario(t, Config{NodeCount: 6, RepairDelay: time.Hour}, func(c *Cluster) {
+		createTenantWithKey(c)
+		named, coordinator, approver := c.Nodes[0], c.Nodes[1], c.Nodes[5]
+		namedID, image := named.id, approver.CopyDisk()
+		killForDeclaration(named)
+		c.Sleep(time.Second)
+		onInspection(c, func(request *wire.InspectionRequest) bool { return len(request.LostNodeIds) > 0 }, func() { c.Partition(coordinator) })
+		startDeclaration(coordinator, named)
+		c.WaitUntil("the coordinator is cut off", func() bool { return c.observeNodeCall == nil })
+		approver.RestoreDisk(image, true)
+		approver.mayKeepID = true
+		c.Sleep(12 * time.Second)
+		approver.Start()
+		named.Start()
+		c.Sleep(40 * time.Second)
+		hasServed := named.id == namedID && len(inspectNode(c, named).LivePeerIds) > 0
+		c.HealNetwork()
+		c.Sleep(30 * time.Second)
+		require.False(c, hasServed && named.id != namedID, "the named node was retired after it had served")
+	})
 }
