@@ -319,41 +319,46 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
+// Each series ingests half of its transfers, and installs the others as batches.
 func TestPermittedReadsAgreeWithModel(t *testing.T) {
 	t.Parallel()
-	rapid.Check(t, func(t *rapid.T) {
-		m := new(modelMachine)
-		for i := range m.nodes {
-			node := &modelNode{fixture: newFixture(t, Options{ManualFlush: true, SeparatesEagerly: true}), plannedSweeps: map[int]*Sweep{}}
-			node.current[0].span = keyspace.FullSpan()
-			node.write(func(batch *Batch) { node.putState(batch, 0); node.split(batch, modelBoundaries[0], 0) })
-			node.flush()
-			m.nodes[i] = node
-		}
-		t.Repeat(map[string]func(*rapid.T){
-			"":                 m.check,
-			"addBatch":         m.writeBatch,
-			"addBatches":       func(t *rapid.T) { m.writeBatch(t); m.writeBatch(t); m.writeBatch(t) },
-			"addPartialSweep":  m.interleaveSweep,
-			"beginSweep":       m.planSweep,
-			"changeHolds":      m.changeHolds,
-			"addHoldsAndSweep": func(t *rapid.T) { m.changeHolds(t); m.writeBatch(t); m.planSweep(t); m.commitSweeps(t) },
-			"cleanInExport":    m.cleanDuringExport,
-			"cleanValues":      m.cleanValues,
-			"commitSweeps":     m.commitSweeps,
-			"compact":          m.compact,
-			"crash":            func(t *rapid.T) { node, _ := m.drawShard(t); node.crashAndRollBack() },
-			"flush":            func(t *rapid.T) { node, _ := m.drawShard(t); node.flush() },
-			"importOtherForms": m.importOverOtherForms,
-			"purgeTenant":      m.purgeTenant,
-			"removeShard":      m.destroyShard,
-			"revisitHolds":     m.revisitEndedHolds,
-			"revisitTenant":    m.revisitDeletedTenant,
-			"splitOrMerge":     m.splitOrMerge,
-			"transfer":         m.transferShard,
-		})
-		for _, node := range m.nodes {
-			node.checkNoGarbageRemains(m.clock + 1)
-		}
+	for range 2 {
+		rapid.Check(t, runModel)
+	}
+}
+
+func runModel(t *rapid.T) {
+	m := new(modelMachine)
+	for i := range m.nodes {
+		node := &modelNode{fixture: newFixture(t, Options{ManualFlush: true, SeparatesEagerly: true}), plannedSweeps: map[int]*Sweep{}}
+		node.current[0].span = keyspace.FullSpan()
+		node.write(func(batch *Batch) { node.putState(batch, 0); node.split(batch, modelBoundaries[0], 0) })
+		node.flush()
+		m.nodes[i] = node
+	}
+	t.Repeat(map[string]func(*rapid.T){
+		"":                 m.check,
+		"addBatch":         m.writeBatch,
+		"addBatches":       func(t *rapid.T) { m.writeBatch(t); m.writeBatch(t); m.writeBatch(t) },
+		"addPartialSweep":  m.interleaveSweep,
+		"beginSweep":       m.planSweep,
+		"changeHolds":      m.changeHolds,
+		"addHoldsAndSweep": func(t *rapid.T) { m.changeHolds(t); m.writeBatch(t); m.planSweep(t); m.commitSweeps(t) },
+		"cleanInExport":    m.cleanDuringExport,
+		"cleanValues":      m.cleanValues,
+		"commitSweeps":     m.commitSweeps,
+		"compact":          m.compact,
+		"crash":            func(t *rapid.T) { node, _ := m.drawShard(t); node.crashAndRollBack() },
+		"flush":            func(t *rapid.T) { node, _ := m.drawShard(t); node.flush() },
+		"importOtherForms": m.importOverOtherForms,
+		"purgeTenant":      m.purgeTenant,
+		"removeShard":      m.destroyShard,
+		"revisitHolds":     m.revisitEndedHolds,
+		"revisitTenant":    m.revisitDeletedTenant,
+		"splitOrMerge":     m.splitOrMerge,
+		"transfer":         m.transferShard,
 	})
+	for _, node := range m.nodes {
+		node.checkNoGarbageRemains(m.clock + 1)
+	}
 }

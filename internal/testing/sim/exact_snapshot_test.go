@@ -118,7 +118,7 @@ func TestExactSnapshotIsRenewedBelowTheSafePoint(t *testing.T) {
 }
 
 func TestHoldSurvivesSplitMergeRestartAndRaftSnapshot(t *testing.T) {
-	runScenario(t, Config{}, func(c *Cluster) {
+	runSnapshotScenario(t, Config{}, func(c *Cluster) {
 		client, tenant, _ := createTenantWithKey(c)
 		client.MustPut(tenant, "right")
 		snapshot := mustHoldExactly(client, tenant, 0)

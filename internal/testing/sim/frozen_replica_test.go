@@ -36,7 +36,7 @@ func TestRightShardIsFlushedBeforeItsSeal(t *testing.T) {
 // The lagging node misses the seal, and gets it as a snapshot. Its left replica absorbs the right one
 // and applies a write during the installation, so the snapshot's keys are outdated by its end.
 func TestSnapshotOfAFrozenReplicaKeepsLaterWrites(t *testing.T) {
-	runScenario(t, makeTruncatingConfig(3), func(c *Cluster) {
+	runSnapshotScenario(t, makeTruncatingConfig(3), func(c *Cluster) {
 		f := newMergeFixture(c)
 		f.client.MustLead(keyspace.CatalogTenant, "", f.acknowledging)
 		f.client.MustLead(f.tenant.ID, "left", f.lagging)

@@ -58,7 +58,7 @@ func TestSealedReplicaKeepsItsKeysUntilItIsAbsorbed(t *testing.T) {
 
 // The engine has the states of the merged shard and of the sealed one, which overlap.
 func TestPowerLossRightAfterSnapshotOfAMergedShard(t *testing.T) {
-	runScenario(t, makeTruncatingConfig(3), func(c *Cluster) {
+	runSnapshotScenario(t, makeTruncatingConfig(3), func(c *Cluster) {
 		f := newMergeFixture(c)
 		f.mergeWithoutLaggingNode()
 		c.Sleep(truncationDelay)
@@ -77,7 +77,7 @@ func TestPowerLossRightAfterSnapshotOfAMergedShard(t *testing.T) {
 // The lagging node learns of the new right half while it installs a snapshot of the left one, and loses power before that ends.
 // Another leader then sends it the merge and the split from its log, which need the sealed replica's keys.
 func TestSealedReplicaKeepsItsKeysDuringASnapshotOfTheLeftShard(t *testing.T) {
-	runScenario(t, Config{SegmentBytes: 128 << 10, FlushInterval: time.Hour, NetworkLatency: 10 * time.Millisecond}, func(c *Cluster) {
+	runSnapshotScenario(t, Config{SegmentBytes: 128 << 10, FlushInterval: time.Hour, NetworkLatency: 10 * time.Millisecond}, func(c *Cluster) {
 		f := newMergeFixture(c)
 		f.mergeWithoutLaggingNode()
 		f.client.MustSplit(f.tenant.ID, "middle")

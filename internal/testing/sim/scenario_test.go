@@ -18,6 +18,18 @@ func runScenario(t *testing.T, config Config, script func(*Cluster)) {
 	runScenarioWithSeeds(t, getSeedCount(3, 1), config, script)
 }
 
+// runSnapshotScenario is runScenario once with every Raft snapshot ingested as tables, and once with each installed as a batch.
+func runSnapshotScenario(t *testing.T, config Config, script func(*Cluster)) {
+	t.Parallel()
+	runWithLimit := func(name string, limit int64) {
+		config := config
+		config.MaxBatchedImportBytes = limit
+		t.Run(name, func(t *testing.T) { runScenario(t, config, script) })
+	}
+	runWithLimit("tables", 1)
+	runWithLimit("batches", 1<<20)
+}
+
 func runScenarioWithSeeds(t *testing.T, count uint64, config Config, script func(*Cluster)) {
 	if hasRaceDetector() {
 		t.Skip("the random seeds check for races with Pebble")

@@ -15,7 +15,7 @@ import (
 
 // A snapshot of the left half made a replica discard a committed split entry and the right half's data.
 func TestRightHalfSurvivesSnapshotOverSplitAndDiskLoss(t *testing.T) {
-	runScenario(t, makeTruncatingConfig(3), func(c *Cluster) {
+	runSnapshotScenario(t, makeTruncatingConfig(3), func(c *Cluster) {
 		f := newSplitFixture(c)
 		require.True(c, f.splitWithoutCommitNotice("middle"))
 		f.skipSplit()

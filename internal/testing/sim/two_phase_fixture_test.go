@@ -22,7 +22,11 @@ type twoPhaseFixture struct {
 }
 
 func runTwoPhase(t *testing.T, config Config, script func(*twoPhaseFixture)) {
-	runScenario(t, config, func(c *Cluster) {
+	runScenario(t, config, withTwoPhaseFixture(script))
+}
+
+func withTwoPhaseFixture(script func(*twoPhaseFixture)) func(*Cluster) {
+	return func(c *Cluster) {
 		f := &twoPhaseFixture{Cluster: c, client: c.NewClient()}
 		skewClocks(c, c.Nodes[0])
 		f.tenant = f.client.MustCreateTenant("a")
@@ -38,7 +42,7 @@ func runTwoPhase(t *testing.T, config Config, script func(*twoPhaseFixture)) {
 		c.Heal()
 		c.waitForSuccess("the replicas are compared", f.client.compareReplicas)
 		f.client.DeleteTenant(f.tenant)
-	})
+	}
 }
 
 // openTenant returns a handle whose session has seen nothing.

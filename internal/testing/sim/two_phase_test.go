@@ -352,7 +352,7 @@ func TestExpiryWaitsForALock(t *testing.T) {
 func TestSnapshotCarriesALock(t *testing.T) {
 	config := makeTruncatingConfig(3)
 	config.Retention = time.Minute
-	runTwoPhase(t, config, func(f *twoPhaseFixture) {
+	runSnapshotScenario(t, config, withTwoPhaseFixture(func(f *twoPhaseFixture) {
 		f.Nodes[2].Kill()
 		a := f.prepareBoth()
 		for range 50 {
@@ -364,7 +364,7 @@ func TestSnapshotCarriesALock(t *testing.T) {
 		f.client.MustLead(f.tenant.ID, "z", f.Nodes[2])
 		a.mustCommit()
 		a.requireVersions(a.commit, "a", "z")
-	})
+	}))
 }
 
 func TestRebuiltShardResolvesItsLock(t *testing.T) {
