@@ -6,7 +6,7 @@ It then waited up to 5 s for compactions, while it held one of its sender's four
 ## Design
 
 - An import starts in a Pebble batch, with the same range deletions as its tables, and moves to tables at a 32nd of a memtable. A batch lies in one memtable, so a crash keeps all of it or nothing.
-- The replica stays closed until a flush has followed the batch (S5). All installations that wait share that flush. The flushes of a series are 8, 32, 128 and then 512 ms apart, and wait for compactions as an ingestion does.
+- The replica stays closed until a flush has followed the batch (S5). All installations that wait share that flush. [From cluster version 5](../bugs/slow-repair-before-the-upgrade.md) the flushes of a series are 8, 32, 128 and then 512 ms apart. They wait for compactions as an ingestion does.
 - A committed batch counts toward neither the receiver's 16 transfers nor the sender's four, so hundreds wait for one flush. No batch is committed while flushes are behind, for up to 5 s.
 - A batch takes no disk space before its commit, so a disk with less than 64 batches of free space stages tables as before.
 - A snapshot that absorbs a merged replica is ingested. That replica is open until the installation is durable, and would show the batch's keys as its own for seconds.

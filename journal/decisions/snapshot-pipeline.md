@@ -6,7 +6,7 @@ The sender also waited for its worker before each chunk, and exported, sent and 
 ## Design
 
 1. **A window.** The sender exports the next chunk while earlier calls are in flight, and the receiver stages them in order. Each answer grants a window, so with a node of the previous release one part is in flight.
-   A node's transfers in each direction share a 64th of `--memory`, and at least 4 MiB, with at most 16 MiB for one. The window starts at one chunk, grows by each part that is answered within a second, and shrinks by each other one. Only the oldest part can time out.
+   A node's transfers in each direction share a 64th of `--memory`, and at least 4 MiB, with at most 16 MiB for one. The window starts at one chunk, grows by each part that is answered within a second, and shrinks by each other one. Only the oldest part can time out, and [its timeout covers the window](../bugs/slow-link-discards-a-raft-snapshot.md).
 2. **A larger share.** On a saturated node the oldest export gets quanta that are four times as long. [That gained nothing](../measurements/where-the-time-goes-fleet.md#relieving-a-saturated-replica-set) while the round trips set the rate.
    That export now nearly always reads, so a later one is deferred for at most a second for each chunk.
 3. **Delegation.** A saturated leader asks a voter that is not saturated to send a shard of 4 MiB or more. It polls that voter, so it still keeps its log and reports a stalled learner, and sends the shard itself after any failure.

@@ -93,7 +93,7 @@ func (d *snapshotSender) pollDelegation(job *snapshotJob, follower keyspace.Node
 		if now := s.ReadMonotonic(); status.ChunkCount > chunkCount {
 			chunkCount, advancedAt = status.ChunkCount, now
 			d.postProgress(job, true)
-		} else if timeout := s.receiver.partTimeout.getDuration(snapshotPartTimeout, now); now-advancedAt > timeout {
+		} else if timeout := max(s.receiver.partTimeout.getDuration(snapshotPartTimeout, now), computeWindowTimeout(chunkCount+1)); now-advancedAt > timeout {
 			return fmt.Errorf("the transfer has made no progress for %s", timeout)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/base/clusterversion"
 	"github.com/driftproof/driftproof/internal/base/task"
 )
 
@@ -61,6 +62,10 @@ func (f *snapshotFlusher) runFlush() {
 	f.mutex.Unlock()
 	flush.err = s.config.Engine.Flush()
 	flush.finished.Set()
+	// Before that version no answer lets a sender start more transfers meanwhile, so an interval would only delay them.
+	if !s.config.VersionGate.IsActive(clusterversion.Guarded) {
+		return
+	}
 	f.interval, f.flushedAt = min(max(flushIntervalFactor*f.interval, minFlushInterval), maxFlushInterval), s.ReadMonotonic()
 	_ = s.config.Runtime.Sleep(s.ctx, f.interval)
 }

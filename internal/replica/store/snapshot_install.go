@@ -28,6 +28,12 @@ type installation struct {
 func (r *snapshotReceiver) installSnapshot(t *transfer) error {
 	s, header, state := r.store, t.header, t.header.State
 	w, to := s.findWorker(state.Shard.ID()), keyspace.ReplicaID(header.ToReplicaId)
+	// An error of writeSnapshot stops the node, so the tables that it needs are staged while a full disk fails only the transfer.
+	if reserved, err := s.claims.reserve(state, false); err == nil && reserved.absorbed != 0 {
+		if err := t.staged.StageTables(); err != nil {
+			return err
+		}
+	}
 	var plan installation
 	if err := w.runAction(func() (refusal error) {
 		plan, refusal = w.beginInstallation(state, to, t.staged)
@@ -135,6 +141,7 @@ func (w *worker) reopenWithCommit(slot *slot, state *wire.ShardState, index uint
 func (r *snapshotReceiver) writeSnapshot(plan installation, t *transfer) error {
 	s := r.store
 	// The absorbed replica is open until the snapshot is durable, and would meanwhile show a batch's keys as its own.
+	// installSnapshot has staged the tables already, unless the claims have changed since.
 	if plan.absorbed != 0 {
 		if err := t.staged.StageTables(); err != nil {
 			return err

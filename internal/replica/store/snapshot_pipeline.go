@@ -104,7 +104,8 @@ func (p *partPipeline) waitForCalls(remainingCount int) error {
 func (p *partPipeline) waitForCall(call *partCall) error {
 	s := p.store
 	startedAt := s.ReadMonotonic()
-	ctx, cancel := s.config.Runtime.WithTimeout(p.ctx, s.receiver.partTimeout.getDuration(snapshotPartTimeout, startedAt))
+	timeout := max(s.receiver.partTimeout.getDuration(snapshotPartTimeout, startedAt), computeWindowTimeout(uint64(len(p.calls))))
+	ctx, cancel := s.config.Runtime.WithTimeout(p.ctx, timeout)
 	defer cancel()
 	err := call.finished.Wait(ctx)
 	now := s.ReadMonotonic()

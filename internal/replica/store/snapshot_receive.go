@@ -40,6 +40,8 @@ type transfer struct {
 	isBusy        bool
 	nextPartIndex uint64
 	usedAt        time.Duration
+	// maxPartsInFlight is the largest number of parts that the answers have let the sender start together.
+	maxPartsInFlight uint64
 	// isBatched is that of staged after the last part. isCommitted is set once the engine has that batch, and only its flush remains.
 	isBatched, isCommitted bool
 	// earlyParts holds a signal for each part that waits for the previous one. The first is that of the part after nextPartIndex.

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftproof/driftproof/internal/base/clusterversion"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/storage/mvcc"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -96,6 +97,10 @@ func TestInstallationWaitsForCompactionsOnlyBesideRequests(t *testing.T) {
 
 func TestSmallSnapshotIsAcknowledgedOnlyAfterASpacedFlush(t *testing.T) {
 	runWithStore(t, func(f *storeFixture) {
+		f.config.VersionGate = func() clusterversion.State {
+			return clusterversion.State{Required: clusterversion.Guarded, Active: clusterversion.Guarded}
+		}
+		f.reboot()
 		for index, delay := range []time.Duration{0, minFlushInterval, 4 * minFlushInterval, 16 * minFlushInterval, maxFlushInterval, maxFlushInterval} {
 			parts, startedAt := f.exportParts(), time.Now()
 			state := parts[0].Header.State

@@ -9,10 +9,15 @@ import (
 )
 
 // isReceivingVoter reports whether a transfer is for a voter. No majority depends on a learner.
+// An idle transfer does not count, because it may be abandoned long before it expires.
 func (r *snapshotReceiver) isReceivingVoter() bool {
+	now := r.store.ReadMonotonic()
+	timeout := r.partTimeout.getDuration(transferIdleTimeout, now)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return slices.ContainsFunc(r.transfers, func(t *transfer) bool { return t.header.State.Shard.FindByNode(r.store.config.Node).IsVoter() })
+	return slices.ContainsFunc(r.transfers, func(t *transfer) bool {
+		return (t.isBusy || now-t.usedAt <= timeout) && t.header.State.Shard.FindByNode(r.store.config.Node).IsVoter()
+	})
 }
 
 // countStaging returns the transfers that hold memory or staged files. It requires r.mutex.
@@ -29,8 +34,14 @@ func (r *snapshotReceiver) countStaging() (count int) {
 func (r *snapshotReceiver) makeAnswer(id uint64) *wire.SnapshotAnswer {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	isBatched := slices.ContainsFunc(r.transfers, func(t *transfer) bool { return t.id == id && t.isBatched })
-	return &wire.SnapshotAnswer{WindowBytes: uint64(r.store.computeWindowShare(r.countStaging())), IsBatched: isBatched}
+	answer := &wire.SnapshotAnswer{WindowBytes: uint64(r.store.computeWindowShare(r.countStaging()))}
+	if index := slices.IndexFunc(r.transfers, func(t *transfer) bool { return t.id == id }); index >= 0 {
+		t := r.transfers[index]
+		answer.IsBatched = t.isBatched
+		// The sender's window grows by one part for each answer.
+		t.maxPartsInFlight = max(t.maxPartsInFlight, min(answer.WindowBytes/minWindowBytes, t.nextPartIndex))
+	}
+	return answer
 }
 
 // flushBatch waits until the committed batch of t is durable. Any number of transfers may do so.

@@ -148,3 +148,14 @@ func TestEarlyPartWaitsWhileItsTransferAdvances(t *testing.T) {
 		require.NoError(f, <-result)
 	})
 }
+
+func TestIdleTransferDoesNotDelayTheCatchUpForItsWholeWindow(t *testing.T) {
+	runWithStore(t, func(f *storeFixture) {
+		for _, part := range f.exportLargeShard()[:4] {
+			require.NoError(f, <-f.startPart(part))
+			f.store.receiver.makeAnswer(part.TransferId)
+		}
+		f.runUnlocked(func() { time.Sleep(2 * transferIdleTimeout) })
+		require.False(f, f.store.receiver.isReceivingVoter())
+	})
+}

@@ -39,6 +39,12 @@ func (t *transferTimeout) getDuration(minimum, now time.Duration) time.Duration 
 	return max(t.extended, minimum)
 }
 
+// computeWindowTimeout returns the time that a transfer may need for any progress while partCount parts are in flight.
+// They share their link equally, so the oldest one arrives only with the others.
+func computeWindowTimeout(partCount uint64) time.Duration {
+	return time.Duration(min(partCount, maxWindowBytes/minWindowBytes)) * transferIdleTimeout
+}
+
 // expiredTransfer is a transfer that was aborted while it waited for a part.
 type expiredTransfer struct {
 	id     uint64
@@ -49,7 +55,7 @@ type expiredTransfer struct {
 func (r *snapshotReceiver) abortIdle(now time.Duration) {
 	timeout := r.partTimeout.getDuration(transferIdleTimeout, now)
 	r.abort(func(t *transfer) bool { // It runs under r.mutex.
-		isExpired := now-t.usedAt > timeout
+		isExpired := now-t.usedAt > max(timeout, computeWindowTimeout(t.maxPartsInFlight))
 		if isExpired {
 			r.expired = append(r.expired[max(len(r.expired)+1-maxExpiredTransfers, 0):], expiredTransfer{t.id, t.usedAt})
 		}

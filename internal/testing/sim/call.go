@@ -126,6 +126,11 @@ func (e endpoint) Exchange(ctx context.Context, address string, request *wire.An
 	}
 	return executeCall(ctx, e, target, 0, func(server *instance, respond func(*wire.Announcement, error)) {
 		response, err := server.core.Membership().HandleExchange(sent)
-		respond(response.CloneVT(), err)
+		response = response.CloneVT()
+		// The initialization selects the highest version that all founders announce.
+		if build, version := response.GetSender().GetBuild(), e.cluster.config.InitialVersion; build != nil && version != 0 {
+			build.MaximumVersion = uint32(version)
+		}
+		respond(response, err)
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -48,6 +49,8 @@ type instance struct {
 
 	// failsNextSync makes the next sync outside the engine fail, which sets hasFailedSync.
 	failsNextSync, hasFailedSync bool
+	// failsNextStagingSync makes the next sync of an import's table fail with ENOSPC.
+	failsNextStagingSync atomic.Bool
 	// workerStall is how long the next worker that sends a frame stops in the middle of its cycle.
 	workerStall time.Duration
 	// isFlushingInBackground exempts a flush from delays, because the engine would not wait for it before closing.
@@ -188,6 +191,9 @@ func (i *instance) delayEngineCall() {
 // runSync takes virtual time, except in the engine: Pebble syncs on goroutines of its own and under its mutexes.
 func (i *instance) runSync(name string, makeDurable func()) error {
 	if strings.HasPrefix(name, enginePrefix) {
+		if strings.Contains(name, "staging") && i.failsNextStagingSync.Swap(false) {
+			return syscall.ENOSPC
+		}
 		if strings.Contains(name, "MANIFEST") {
 			i.engineCommitCount.Add(1)
 		}

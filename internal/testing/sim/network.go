@@ -34,14 +34,30 @@ type Link struct {
 	Delay, BulkDelay time.Duration
 	// BulkByteTime is the time that each byte of Raft's frames takes, so that they queue as on a node without spare CPU time.
 	BulkByteTime time.Duration
+	// CallByteTime is the time that each byte of the calls between stores takes. Those in flight share the link equally, as gRPC's streams do.
+	CallByteTime time.Duration
 	// SentBytes counts Raft's frames.
 	SentBytes int
 
 	// lastArrival and lastUrgentArrival keep each of the two streams in order.
 	lastArrival, lastUrgentArrival time.Duration
+	// callCount calls are in transmitCall.
+	callCount int
 }
 
-func (l *Link) heal() { *l = Link{lastArrival: l.lastArrival, lastUrgentArrival: l.lastUrgentArrival} }
+func (l *Link) heal() {
+	*l = Link{lastArrival: l.lastArrival, lastUrgentArrival: l.lastUrgentArrival, callCount: l.callCount}
+}
+
+// transmitCall delays a call of byteCount bytes by CallByteTime.
+func (l *Link) transmitCall(c *Cluster, byteCount int) {
+	const frameBytes = 16 << 10
+	l.callCount++
+	for ; byteCount > 0 && l.CallByteTime > 0; byteCount -= frameBytes {
+		c.Sleep(time.Duration(min(byteCount, frameBytes)*l.callCount) * l.CallByteTime)
+	}
+	l.callCount--
+}
 
 // GetLink returns the link from one node to another.
 func (c *Cluster) GetLink(from, to *Node) *Link { return &c.links[from.index*len(c.Nodes)+to.index] }
@@ -137,6 +153,8 @@ var errWrongNode = errors.New("the node at the address does not have the expecte
 func (n *peerNetwork) Call(ctx context.Context, to keyspace.NodeID, payload []byte) ([]byte, error) {
 	return executeCall(ctx, n.instance.getEndpoint(), n.findNode(to), 0, func(server *instance, respond func([]byte, error)) {
 		server.Go(func() {
+			c := server.node.cluster
+			c.GetLink(n.instance.node, server.node).transmitCall(c, len(payload))
 			switch handler := server.findHandler(to); {
 			case handler == nil:
 				respond(nil, errWrongNode)

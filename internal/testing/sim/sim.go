@@ -20,6 +20,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/base/clusterversion"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/cluster/placement"
 	"github.com/driftproof/driftproof/internal/replica/lease"
@@ -45,6 +46,8 @@ type Config struct {
 	Placement                                     placement.Policy
 	// StartsWithOneNode initializes the cluster on the first node alone. The script starts the others.
 	StartsWithOneNode bool
+	// InitialVersion, if set, is the cluster version, as after a rolling upgrade from a build that has no later one.
+	InitialVersion clusterversion.Version
 	// ZoneSizes, if set, replaces NodeCount and ZoneCount, and fills one zone after the other.
 	ZoneSizes []int
 	// MinLease defaults to lease.Period, so that a script knows when an epoch ends.

@@ -41,3 +41,20 @@ func TestSnapshotThatDoesNotFitLeavesHalfOfTheReserve(t *testing.T) {
 		require.True(c, isTrueWithin(c, time.Minute, func() bool { return countStoredVersions(lagging, tenant, "last") == 1 }), "the node has not caught up")
 	})
 }
+
+func TestSnapshotOfAMergedShardSurvivesENOSPC(t *testing.T) {
+	config := makeTruncatingConfig(3)
+	config.MaxBatchedImportBytes = 1 << 20
+	runScenario(t, config, func(c *Cluster) {
+		f := newMergeFixture(c)
+		f.mergeWithoutLaggingNode()
+		c.Sleep(truncationDelay)
+		instance := f.lagging.instance
+		instance.failsNextStagingSync.Store(true)
+		c.HealNetwork()
+		c.WaitUntil("the node absorbs the right shard, or stops", func() bool { return !f.lagging.IsOpen() || f.hasAbsorbed(f.lagging) })
+		require.False(c, instance.failsNextStagingSync.Load(), "no table was staged")
+		require.True(c, f.lagging.IsOpen(), "the node has stopped")
+		f.readFromLaggingNode()
+	})
+}

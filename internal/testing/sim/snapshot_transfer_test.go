@@ -7,7 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftproof/driftproof/internal/base/clusterversion"
 	"github.com/driftproof/driftproof/internal/kvclient"
+	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // missLargeShard returns a tenant whose shard has mebibyteCount MiB, and needs a snapshot on the last node. That stays cut off.
@@ -68,6 +70,39 @@ func TestSnapshotSurvivesAFaultWithChunksInFlight(t *testing.T) {
 	}
 }
 
+func TestSnapshotSurvivesALinkThatBecomesSlow(t *testing.T) {
+	const mebibyteCount = 40
+	for name, test := range map[string]struct {
+		duration    time.Duration
+		senderIndex int
+	}{
+		"beyond the receiver's shortest timeout": {15 * time.Second, 0},
+		"beyond the sender's":                    {50 * time.Second, 0},
+		"beyond that of a delegation":            {50 * time.Second, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, makeTruncatingConfig(3), func(c *Cluster) {
+				tenant := missLargeShard(c, mebibyteCount)
+				sender := c.Nodes[test.senderIndex]
+				saturateNodes(c.Nodes[:test.senderIndex]...)
+				startDistantCopy(c, 100*time.Millisecond)
+				c.WaitUntil("the window has grown", func() bool { return countSnapshotBytes(sender) > 16<<20 })
+				link := c.GetLink(sender, c.Nodes[2])
+				link.CallByteTime = time.Second / (200 << 10)
+				c.Sleep(test.duration - 4*time.Second)
+				link.Delay += 2 * time.Second // A full link also delays heartbeats, so the sender briefly counts as dead.
+				c.Sleep(2 * time.Second)
+				link.Delay -= 2 * time.Second
+				c.Sleep(2 * time.Second)
+				require.Zero(c, countStoredVersions(c.Nodes[2], tenant, "last"), "the transfer has ended too early")
+				link.CallByteTime = 0
+				waitForStoredVersions(c, tenant, "last", 1)
+				require.EqualValues(c, mebibyteCount, (countSnapshotBytes(c.Nodes[0])+countSnapshotBytes(c.Nodes[1]))>>20)
+			})
+		})
+	}
+}
+
 func TestSmallSnapshotsShareTheirFlushes(t *testing.T) {
 	const shardCount = 40
 	for _, losesPower := range []bool{false, true} {
@@ -104,6 +139,29 @@ func TestSmallSnapshotsShareTheirFlushes(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestSmallSnapshotsDoNotWaitBetweenFlushesBeforeTheUpgrade(t *testing.T) {
+	const shardCount = 80
+	config := makeTruncatingConfig(3)
+	config.ShardCount, config.InitialVersion, config.MaxBatchedImportBytes = shardCount, clusterversion.Extended, 1<<20
+	runScenario(t, config, func(c *Cluster) {
+		c.WaitUntilSettled()
+		emptied := c.Nodes[2]
+		require.False(c, emptied.instance.core.GetVersionGate().IsActive(clusterversion.Guarded))
+		emptied.WipeDisk()
+		emptied.Start()
+		waitForSnapshots := func(count uint64) {
+			c.WaitUntil("the snapshots are installed", func() bool {
+				return emptied.IsOpen() && emptied.instance.components.Store.Stats().SnapshotsInstalled >= count
+			})
+		}
+		waitForSnapshots(1)
+		startedAt := c.now
+		waitForSnapshots(shardCount)
+		// With the longest interval of 512 ms, two senders would complete 16 snapshots a second at most.
+		require.Less(c, c.now-startedAt, shardCount*time.Second/20)
+	})
 }
 
 // saturateNodes makes each of nodes act as if requests queued on it, until it restarts.
@@ -156,4 +214,29 @@ func TestFollowerSendsForASaturatedLeader(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestDelegatedSnapshotEndsWithItsLearner(t *testing.T) {
+	const mebibyteCount = 16
+	runScenario(t, makeTruncatingConfig(6), func(c *Cluster) {
+		f := newSettledFixture(c)
+		for index := range 4 * mebibyteCount {
+			require.True(c, f.client.Write(f.tenant, fmt.Sprint("key", index), Write{PaddingBytes: 256 << 10}).IsServed())
+		}
+		f.client.MustLead(f.tenant.ID, "right", f.leader)
+		f.leader.FlushEngine()
+		saturateNodes(f.leader)
+		learner := f.findSpare(f.lagging)
+		for _, node := range c.Nodes {
+			c.GetLink(node, learner).CallByteTime = time.Second / (2 << 20)
+		}
+		countFollowerBytes := func() uint64 { return countSnapshotBytes(f.lagging) + countSnapshotBytes(f.acknowledging) }
+		descriptor, _ := c.Locate(f.tenant.ID, "right")
+		require.NoError(c, f.client.ChangeReplicas(descriptor, learner.id, f.lagging.id))
+		c.WaitUntil("a follower sends", func() bool { return countFollowerBytes() > 2<<20 })
+		f.client.MustChange(f.tenant.ID, "right", func(current *wire.Descriptor) bool { return current.FindByNode(learner.id) == nil },
+			func(current *wire.Descriptor) error { return f.client.ChangeReplicas(current, 0, learner.id) })
+		c.Sleep(15 * time.Second)
+		require.Less(c, countFollowerBytes(), uint64(mebibyteCount/2<<20))
+	})
 }
