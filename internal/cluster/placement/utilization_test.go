@@ -21,16 +21,19 @@ func TestHotRangeOnNodesWithCapacityIsSpreadWithoutACopy(t *testing.T) {
 }
 
 func TestLargerShardNeedsALongerLoadToMove(t *testing.T) {
-	m := newModel(t, 16, 2, 2, 2)
-	m.setBusy()
-	countMoves := func(busyFor time.Duration) int {
-		for index := 1; index <= 8; index++ {
-			m.Shards[index].Load.Rate, m.Shards[index].Load.SizeBytes, m.Shards[index].BusyFor = 1000, 160<<20, busyFor
+	for excessRatio, delay := range map[float64]time.Duration{0: headroomDelay, 2: headroomDelay / 4} {
+		m := newModel(t, 16, 2, 2, 2)
+		m.setBusy()
+		countMoves := func(busyFor time.Duration) int {
+			for index := 1; index <= 8; index++ {
+				m.Shards[index].Load.Rate, m.Shards[index].Load.SizeBytes, m.Shards[index].BusyFor = 1000, 160<<20, busyFor
+				m.Shards[index].Nodes.excessRatio = excessRatio
+			}
+			return m.converge(t)
 		}
-		return m.converge(t)
+		require.Zero(t, countMoves(delay+7*time.Second), "excessRatio %v", excessRatio)
+		require.Equal(t, 4*3, countMoves(delay+8*time.Second), "excessRatio %v", excessRatio)
 	}
-	require.Zero(t, countMoves(headroomDelay+7*time.Second))
-	require.Equal(t, 4*3, countMoves(headroomDelay+8*time.Second))
 }
 
 func TestGrowthMovesNothingOnceTheNewNodeHasItsShare(t *testing.T) {
