@@ -7,6 +7,7 @@
 **Cause.** A node's delay is its third worst window of 8 s, so two stalls give nearly 0 and three give the whole stall. Its peers had mostly had fewer than three at that moment.
 
 **Fix.** Each node also measures its *jitter*, the time that it loses to stalls of its disk and its process, and sends it in heartbeats. Stalls degrade a node only if its jitter, without two of them, is three times its peers'.
+[A later fix](one-slow-peer-hides-a-slow-node.md) changed that factor and the reference.
 A delay that has lasted for three windows in a row counts as before. The same run then had no degradation and no move. A first form, with a factor of 4 and all stalls counted, had 2 and 38, and failed the test with 14 moves.
 
 | Factor | Degradations of three nodes in ten simulated hours: a stall every 1 s; 5 s; 20 s |

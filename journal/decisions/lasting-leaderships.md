@@ -10,7 +10,7 @@ The logs of 60 two-core machines, with the fleet's load for each node, showed fo
 
 | Cause | Evidence | Change |
 | --- | --- | --- |
-| A node that its load had made slow compared itself with about 15 peers, most of which had none of that load | One node of a hot replica set led all its 12,000 requests a second and refused some, while the other two were degraded and idle. The role went round every 10 to 30 s | The reference is also taken over the peers that share the node's busy shards. A node hands over a further step only while its last window is slow |
+| A node that its load had made slow compared itself with about 15 peers, most of which had none of that load | One node of a hot replica set led all its 12,000 requests a second and refused some, while the other two were degraded and idle. The role went round every 10 to 30 s | The reference is at least the delay of the [best](../bugs/one-slow-peer-hides-a-slow-node.md) peer that shares the node's busy shards. A node hands over a further step only while its last window is slow |
 | Two degraded nodes could not hand over to each other | Without a zone, one refused 8,000 requests a second for 45 s at a delay of up to 529 ms, beside one that was held at 29 ms | A hold ends beside a far slower successor. Degraded or overloaded nodes campaign last, and in an order |
 | A failed zone counts as live for 3 s, and leads nothing | The controller offered it its shards, 573 times. Each refusal kept that shard from the other survivor for 10 s | A refusal excludes only that target |
 | Shards with hardly any requests moved | 46% of the controller's transfers at rest concerned shards below 30 requests a second. In a later run, the end of the load caused 428 transfers by count | A shard needs a quarter of the tolerance, or of its leader's mean shard. Counts are balanced only once a load has been absent for as long as it lasted, up to two minutes |

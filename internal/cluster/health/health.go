@@ -18,7 +18,7 @@ const (
 	delayFactor = 2
 	delayMargin = 5 * time.Millisecond
 	// Stalls degrade a node only if they take jitterFactor times as long as its peers' do. Chance rarely gives equal nodes such a ratio.
-	jitterFactor = 3
+	jitterFactor = 4
 	// successorCount is the number of a shard's other voters.
 	successorCount = 2
 	// wakeupsPerExchange is about how often a sync or a round trip needs a thread to be scheduled.
@@ -169,24 +169,25 @@ func (s Sample) exceedsPeerDelay(delay, peerDelay time.Duration) bool {
 // isExplainedByJitter reports whether the delay of current is from stalls of the disk or the process, of which the peers have about as many.
 // Three stalls within a meter's period set its delay, so a comparison of delays alone would let chance select a node.
 func (s Sample) isExplainedByJitter(current Status) bool {
-	peerJitter := s.computeReference(func(peer PeerSample) time.Duration { return peer.Jitter })
+	// The lower median is the better of two peers, so the stalls of one peer explain nothing.
+	peerJitter := s.computeReference((len(s.Peers)-1)/2, func(peer PeerSample) time.Duration { return peer.Jitter })
 	// The stalls that do not yet set a delay are left out, because a ratio of small counts says little.
 	jitter := max(s.SyncVariation.Jitter+s.SchedulingVariation.Jitter-(s.Sync+s.Scheduling)*(recurrenceCount-1)/windowCount, 0)
 	return (current.Cause == CauseDisk || current.Cause == CauseProcess) && jitter < jitterFactor*peerJitter &&
 		!s.exceedsPeerDelay(s.SyncVariation.Sustained+wakeupsPerExchange*s.SchedulingVariation.Sustained, current.PeerDelay)
 }
 
-// computeReference returns the value of the slower half of the peers, or of those that would get most of the node's load if that is higher.
-// A node that its load has made slow may have many fast peers, but its successors would become as slow.
-func (s Sample) computeReference(getValue func(PeerSample) time.Duration) time.Duration {
-	reference := s.getRankedValue(len(s.Peers)/2, getValue)
+// computeReference returns the peers' value with index rank, or that of the best successor of the node's busiest shards if that is higher.
+// A node that its load has made slow may have many fast peers, but no fast successor. One fast successor can take its leaderships.
+func (s Sample) computeReference(rank int, getValue func(PeerSample) time.Duration) time.Duration {
+	reference := s.getRankedValue(rank, getValue)
 	if len(s.Peers) <= successorCount {
 		return reference
 	}
 	s.Peers = slices.SortedFunc(slices.Values(s.Peers), func(a, b PeerSample) int { return cmp.Compare(b.SharedLoad, a.SharedLoad) })
 	minLoad := s.Peers[successorCount-1].SharedLoad / 2
 	s.Peers = slices.DeleteFunc(s.Peers, func(peer PeerSample) bool { return peer.SharedLoad < minLoad })
-	return max(reference, s.getRankedValue(len(s.Peers)/2, getValue))
+	return max(reference, s.getRankedValue(0, getValue))
 }
 
 // getRankedValue returns the value with index rank in the ascending order of the peers' values, or 0 if there is none.
@@ -220,7 +221,7 @@ func (s Sample) computeStatus() Status {
 	// A round trip includes the scheduling of both ends.
 	status := Status{
 		Delay:     s.Sync + s.Loss + max(link, s.Scheduling, call),
-		PeerDelay: s.computeReference(func(peer PeerSample) time.Duration { return peer.Delay }),
+		PeerDelay: s.computeReference(len(s.Peers)/2, func(peer PeerSample) time.Duration { return peer.Delay }),
 	}
 	switch {
 	// A process that is late for one timer is late several times in a sync or a round trip.

@@ -163,7 +163,7 @@ func TestBusyNodeTransfersLeadershipInStepsUntilThePeersAreAsSlow(t *testing.T) 
 func TestNodeKeepsItsLeadershipsIfItsSuccessorsAreAsSlow(t *testing.T) {
 	const slow, fast = 40 * millisecond, 5 * millisecond
 	for successorDelay, isDegraded := range map[time.Duration]bool{slow / 2: false, fast: true} {
-		sample := makeSample(slow, fast, successorDelay, fast, fast, fast, fast, fast)
+		sample := makeSample(slow, fast, successorDelay, fast, successorDelay, fast, fast, fast)
 		for index, load := range []float64{300, 9000, 0, 9000, 500, 100, 0} {
 			sample.Peers[index].SharedLoad = load
 		}
@@ -187,4 +187,13 @@ func TestNodeStopsTransferringOnceItIsFast(t *testing.T) {
 		return monitor.Update(sample, now).LeaderTransferShare
 	}
 	require.Equal(t, []float64{0.5, 0.5, 0.5, 1}, []float64{update(0), update(35 * millisecond), update(35 * millisecond), update(0)})
+}
+
+func TestOneSlowSuccessorDoesNotHideASlowNode(t *testing.T) {
+	const slow, fast = 40 * millisecond, 5 * millisecond
+	for _, successorDelay := range []time.Duration{slow, 5 * slow} {
+		sample := makeSample(slow, successorDelay, fast, fast, fast, fast, fast)
+		sample.Peers[0].SharedLoad, sample.Peers[1].SharedLoad = 200, 200
+		require.True(t, new(Monitor).Update(sample, time.Hour).IsDegraded(), successorDelay)
+	}
 }

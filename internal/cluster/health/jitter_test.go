@@ -90,3 +90,24 @@ func stallEverySecond(elapsed time.Duration) time.Duration {
 	}
 	return 0
 }
+
+// The third node has no stalls, and could lead all shards.
+func TestStallsOfOnePeerDoNotHideANodeWithMoreStalls(t *testing.T) {
+	const faultAt, peerStallInterval = time.Minute, 20 * time.Second
+	group := jitterGroup{}
+	for group.now < 3*faultAt {
+		group.advance(func(index int) time.Duration {
+			switch {
+			case index == 0 && group.now >= faultAt:
+				return stallEverySecond(group.now)
+			case index == 1 && group.now%peerStallInterval == 0:
+				return 2 * time.Second
+			default:
+				return 0
+			}
+		})
+		if group.now >= faultAt+4*time.Second {
+			require.True(t, group.statuses[0].IsDegraded(), "at %v", group.now)
+		}
+	}
+}

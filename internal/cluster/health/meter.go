@@ -11,8 +11,9 @@ const (
 	windowCount    = 27
 	// recurrenceCount windows must show a delay before it counts. One stall can touch two.
 	recurrenceCount = 3
-	// jitterPeriod is the memory of Variation.UsualJitter.
-	jitterPeriod = 30 * time.Second
+	// The average in Variation.UsualJitter rises over jitterRisePeriod. It falls over jitterDecayPeriod, which spans the gaps between rare stalls.
+	jitterRisePeriod  = 30 * time.Second
+	jitterDecayPeriod = time.Minute
 )
 
 // Variation tells a continuous delay from stalls, and says how much time those take.
@@ -21,7 +22,7 @@ type Variation struct {
 	Sustained time.Duration
 	// Decrease is by how much the last window was below the meter's delay.
 	Decrease time.Duration
-	// Jitter is the mean of the windows above their lower quartile. UsualJitter is that, or its average over jitterPeriod if that is more.
+	// Jitter is the mean of the windows above their lower quartile. UsualJitter is that, or its moving average if that is more.
 	Jitter, UsualJitter time.Duration
 }
 
@@ -31,7 +32,7 @@ type Meter struct {
 	// means holds the completed windows, at their number modulo windowCount. delay is their recurrenceCount-th highest.
 	means [windowCount]time.Duration
 	delay time.Duration
-	// averageJitter is the average of variation.Jitter over jitterPeriod.
+	// averageJitter is the moving average of variation.Jitter.
 	variation     Variation
 	averageJitter time.Duration
 	// These describe the window in progress.
@@ -85,7 +86,11 @@ func (m *Meter) updateVariation(number int64, baseDelay time.Duration) {
 	for age := range int64(recurrenceCount) {
 		sustained = min(sustained, m.means[(number-1-age+windowCount)%windowCount])
 	}
-	weight := min(1, float64(number-m.windowNumber)*float64(windowDuration)/float64(jitterPeriod))
+	period := jitterDecayPeriod
+	if jitter > m.averageJitter {
+		period = jitterRisePeriod
+	}
+	weight := min(1, float64(number-m.windowNumber)*float64(windowDuration)/float64(period))
 	m.averageJitter += time.Duration(weight * float64(jitter-m.averageJitter))
 	m.variation = Variation{Sustained: sustained, Decrease: max(m.delay-m.means[(number-1)%windowCount], 0), Jitter: jitter, UsualJitter: max(jitter, m.averageJitter)}
 }
