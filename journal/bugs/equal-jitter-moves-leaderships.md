@@ -22,4 +22,4 @@ Rejected on paper: the peers' recent maximum, because one stall of a peer would 
 **Tests.** `TestEqualJitterOnAllNodesMovesFewLeaderships`, `TestEqualRatesOfStallsRarelyDegradeANode` and `TestSlowNodeIsDegradedBesideJitter`.
 
 **Cost.** Beside peers that have just stalled too, a node that stalls once a second is degraded within 8 s instead of 3.5 s. Heartbeats have one more field, which earlier nodes ignore. Beside those, a node compares as before.
-Equal random stalls of the network are not compared in this way.
+Equal random stalls of the network are not compared in this way, and moved 108 leaderships about 850 times in two minutes. That is open: `TestEqualNetworkJitterMovesFewLeaderships`.

@@ -12,6 +12,7 @@ import (
 	"github.com/driftproof/driftproof/internal/cluster/health"
 	"github.com/driftproof/driftproof/internal/kvclient"
 	"github.com/driftproof/driftproof/internal/replica/lease"
+	"github.com/driftproof/driftproof/internal/testing/knownissue"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -224,19 +225,40 @@ func TestNodeBecomesReadyAfterASnapshotOfAShardThatStaysBusy(t *testing.T) {
 	})
 }
 
-func TestEqualJitterOnAllNodesMovesFewLeaderships(t *testing.T) {
-	const shardCount, duration, meanInterval = 12, 90 * time.Second, 5 * time.Second
-	runScenarioWithSeeds(t, 1, Config{NodeCount: 6, ShardCount: shardCount}, func(c *Cluster) {
+const jitterShardCount = 12
+
+// runEqualStalls calls stall for each node at random times, and passes the number of leader transfers to checkCount.
+func runEqualStalls(t *testing.T, stall func(*Cluster, *Node), checkCount func(*Cluster, uint64)) {
+	const duration, meanInterval = 90 * time.Second, 5 * time.Second
+	runScenarioWithSeeds(t, 1, Config{NodeCount: 6, ShardCount: jitterShardCount}, func(c *Cluster) {
 		c.Sleep(10 * time.Second)
 		initialCount, end := countLeaderTransfers(c), c.now+duration
 		for _, node := range c.Nodes {
 			c.Go(func() {
 				for ; c.now < end; c.Sleep(time.Duration(c.random.ExpFloat64() * float64(meanInterval))) {
-					node.StallDisk(200 * time.Millisecond)
+					stall(c, node)
 				}
 			})
 		}
 		c.Sleep(duration)
-		require.Less(c, countLeaderTransfers(c)-initialCount, uint64(shardCount), "no node is slower than another")
+		checkCount(c, countLeaderTransfers(c)-initialCount)
+	})
+}
+
+func TestEqualJitterOnAllNodesMovesFewLeaderships(t *testing.T) {
+	runEqualStalls(t, func(_ *Cluster, node *Node) { node.StallDisk(200 * time.Millisecond) }, func(c *Cluster, transferCount uint64) {
+		require.Less(c, transferCount, uint64(jitterShardCount), "no node is slower than another")
+	})
+}
+
+func TestEqualNetworkJitterMovesFewLeaderships(t *testing.T) {
+	const stallDuration = 200 * time.Millisecond
+	delayMessages := func(c *Cluster, node *Node) {
+		c.visitCrossingLinks([]*Node{node}, func(out, _ *Link) { out.Delay = stallDuration })
+		c.Sleep(stallDuration)
+		c.visitCrossingLinks([]*Node{node}, func(out, _ *Link) { out.Delay = 0 })
+	}
+	runEqualStalls(t, delayMessages, func(_ *Cluster, transferCount uint64) {
+		require.Less(knownissue.ExpectFailure(t), transferCount, uint64(jitterShardCount), "no node is slower than another")
 	})
 }
