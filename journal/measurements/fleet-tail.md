@@ -24,6 +24,7 @@ One machine cannot answer these: its nodes share one kernel and one disk, and no
 3. Do the most machines that are available serve 800,000 operations a second over 300 million keys without refusals, and through the three faults? Does every history pass `verify`?
 4. On 18 such machines with even load: does a node saturate with idle cores because its gets wait for the disk in turn? Do longer rounds, the default time slice or one scheduler slot lower the tail?
    The local disk answers in a tenth of the time, and the same variants differed there by less than the noise.
+5. On the 60 machines again: have the later fixes of slow nodes and of copies kept the gain with hot sets?
 
 ## Method
 
