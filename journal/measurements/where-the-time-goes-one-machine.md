@@ -89,24 +89,42 @@ That is the time in which its heap first grows to 3.4 GiB. Later runs, and a fir
 
 ## At 15,000 a core, with reads first
 
-Three series alternated `154b7ee2` with a build in which [reads go first in a round](../decisions/reads-before-writes.md), and which also has other changes. The virtual CPUs waited for the host for 0.6 to 16 s in a run, and once for 56.
-The first run on each new machine was of `154b7ee2`, and failed, so the table omits those three. In the first two series each build had its own load generator, and the newer one loads the keys 7 s sooner.
+**15,000 is still missed, mostly by the writes, and more often by the newer server. No cause was found in it, and one is not excluded.**
+The newer server is that of "Record the fleet's run at cluster version 5, and what a zone's return costs". In it [reads go first in a round](../decisions/reads-before-writes.md), among many other changes since `154b7ee2`.
 
-| | `154b7ee2` | Reads first | Limit |
-| --- | --- | --- | --- |
-| Runs within the limits, with their own generators | 3 of 5 | 2 of 7 | |
-| The same, both with the earlier generator | 2 of 3 | 2 of 4 | |
-| Runs that missed the write limit | 1 of 8 | 7 of 11 | |
-| Current read p50, ms | 4.35 to 4.67 | 4.22 to 4.61 | 2 |
-| Its p99, in the runs that met the write limit | 8.3 to 10.6 | 8.8 to 9.3 | |
-| Write p50; p99, in those runs | 7.5 to 8.3; 13.1 to 17.7 | 7.7 to 8.1; 14.2 to 16.1 | 2.3 |
-| Write p99 in the others | 79 | 28 to 128 | |
-| CPU time for an operation, µs | 45 to 52 | 46 to 51 | 16 |
-| GiB written in a run, in the third series | 15.7 to 16.7 | 15.4 to 16.1 | |
+One machine made 20 runs, with the servers in the order old, new, new, old. Each four runs shared a load generator, in turn the newer one, which loads the keys 6 s sooner, and the older one.
+A warm-up run of the newer build preceded them, with 21 / 12.7. A script read the nodes' metrics and `/proc/diskstats` every 2 s. A pair is the write / read p99 in ms, and is bold if the run met all limits.
 
-**15,000 is still missed, mostly by the writes.** Their stalls began about 20 s into a run, and one came without any Raft snapshot, at 230 to 310 MiB/s. That matches the device's stalls above.
-The newer build met them more often, although it writes no more bytes. The faster load, which leaves the device less time, may explain a part. **A cause in the newer build is not excluded.**
-A node writes 23.5 MiB/s of log and 7.1 of tables for 22 of values, so no setting of the tables can save much. A fourth series, in which the CPUs waited for 94 to 305 s, failed in all six runs, also with almost no garbage collection.
+| Ten runs each | `154b7ee2` | The newer server |
+| --- | --- | --- |
+| With the newer generator | 89 / 15.7, **15.1 / 9.98**, 103 / 17.9, **14.2 / 9.1**, **13.6 / 8.6**, 745 / 655 | 16.3 / 10.1, 84 / 10.9, 85 / 19.7, 152 / 61, 43 / 9.5, **15.7 / 9.2** |
+| With the older generator | 21 / 10.6, **15.1 / 9.3**, 15.9 / 10.2, **15.6 / 8.7** | 131 / 36, 188 / 92, 22 / 9.0, **14.2 / 8.6** |
+| Runs that missed the write limit | 4 | 7 |
+| Current read p50, ms; its limit is 2 | 4.42 to 4.93 | 4.22 to 4.54 |
+| Write p50, ms; its limit is 2.3 | 7.7 to 14.3 | 7.8 to 19.5 |
+| CPU time for an operation, µs; its limit is 16 | 47.4 to 50.9 | 46.6 to 50.1 |
+| Splits; handoffs, in all runs | 21; 197 | 10; 110 |
+| Raft snapshots; their GiB, in all runs | 78; 3.1 | 54; 2.2 |
+| GiB written; millions of log syncs, in all runs | 152.0; 1.97 | 151.7; 1.94 |
+| A run's highest compaction debt, MiB on six nodes | 699 to 1,150 | 641 to 895 |
+| The logs at a run's end, MiB on six nodes | 640 to 1,200 | 640 to 1,456 |
+| Time that the virtual CPUs waited for the host in a run, s | 0.7 to 4.7, but 21 and 11 in the runs of 89 and 103 ms | 0.6 to 4.8 |
+
+| Suspect | Result |
+| --- | --- |
+| The controller splits or copies more | It does less. Two of the newer server's stalled runs had no snapshot, and its run with the most, 18, met the limits |
+| Logs that are kept for learners | Those two runs had no copy, and so no learner |
+| The faster loader | 7 of 12 runs missed the write limit with it, and 4 of 8 without |
+| The order | 6 of 10 first runs of a pair missed it, and 5 of 10 second runs |
+| The reordered cycle of a worker | Not isolated. The syncs and the bytes are the same, and the code of the log is unchanged |
+| The device | In all nine runs with a write p99 above 40 ms, its mean time for a write rose from 0.2 ms to between 0.4 and 10 ms during the stall. After the loading, it stayed within 0.3 ms in the others |
+
+Chance alone gives a difference like 7 to 4 in 37% of such series (Fisher's exact test, two-sided). But three earlier series, without each machine's first run, had 7 misses in 11 runs against 1 in 8, with write p99s of 28 to 128 ms against 79.
+Their virtual CPUs waited for 0.6 to 16 s in a run, and once for 56. All four together have 14 of 21 against 5 of 18, or 2.5% by chance, which overstates the evidence, since the earlier series raised the question.
+Six of the newer server's runs stalled in their last 4 s, about 14 GiB into the run, and one of the older server's. That is unexplained: samples of 2 s cannot tell a slow device from a short burst of writes.
+The next experiment should trace the device's requests in those seconds, and run the newer server with the earlier cycle.
+
+A node writes 23.5 MiB/s of log and 7.1 of tables for 22 of values, so no setting of the tables can save much. A series in which the CPUs waited for 94 to 305 s failed in all six runs, also with almost no garbage collection.
 
 | Part, in % of a two-core node of `154b7ee2` on a shared machine | 1 KiB, 15,000 a core, 41 µs | 6.5 KiB, 4,000 a core, 125 µs |
 | --- | --- | --- |
