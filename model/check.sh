@@ -94,6 +94,7 @@ list_cases() {
 		STORE_WITHOUT_MAJORITY; do
 		echo fail declaration.pml MUTANT=$mutant
 	done
+	echo fail declaration.pml MUTANT=REINSTATE_BY_MAJORITY NODE_COUNT=4 COORDINATORS=10 TAKEOVER_NODES=0
 	for mutant in NO_INQUIRY_ON_VOTE NO_INQUIRY_ON_REQUEST NO_REPEATED_RELEASE; do
 		echo fail release.pml MUTANT=$mutant
 	done

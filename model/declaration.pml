@@ -39,6 +39,7 @@
 #define MERGE_BY_UNION          7
 #define STORE_WITHOUT_MAJORITY  8
 #define RELEASE_ON_TIMEOUT      9
+#define REINSTATE_BY_MAJORITY   10
 
 #define ALL_NODES ((1 << NODE_COUNT) - 1)
 #define VOTERS    7
@@ -126,7 +127,7 @@ inline beginDeclaration(d, self, subject, answering) {
 		DONE
 	}
 	pendingSet = pendingSet & ~nodeSet & ~ONLY(subject);
-	WHEN((answering | ONLY(subject) | nodeSet | INACTIVE_NODES) == ALL_NODES && !IS_MUTANT(NO_REINSTATEMENT))
+	WHEN(((answering | ONLY(subject) | nodeSet | INACTIVE_NODES) == ALL_NODES || IS_MUTANT(REINSTATE_BY_MAJORITY)) && !IS_MUTANT(NO_REINSTATEMENT))
 		reinstated[d] = pendingSet
 	DONE;
 	FOR_NODES(j) {
@@ -166,7 +167,8 @@ inline collectAnswer(self, n, d, answers) {
 }
 
 #define IS_CHECK_PASSED(d) (HAS(approvers[d], coordinator[d]) && HAS_MAJORITY(approvers[d] & ~uncounted[d]) && (reinstated[d] == 0 || \
-	((reinstated[d] & uncounted[d]) == 0 && (approvers[d] | ONLY(named[d]) | (retired & uncounted[d]) | INACTIVE_NODES) == ALL_NODES)))
+	((reinstated[d] & uncounted[d]) == 0 && \
+	((approvers[d] | ONLY(named[d]) | (retired & uncounted[d]) | INACTIVE_NODES) == ALL_NODES || IS_MUTANT(REINSTATE_BY_MAJORITY)))))
 #define CAN_BEGIN(d) (phase[d] == UNUSED && (d == 0 -> true : phase[d - 1] != UNUSED) && HAS(COORDINATORS, self) && IS_UP(self))
 #define IS_COORDINATING(d, expected) (phase[d] == expected && coordinator[d] == self && IS_UP(self))
 #define IS_TAKING_OVER(d) (HAS(takeoverNode[d], self) && IS_UP(self))

@@ -124,3 +124,19 @@ func TestSmallSnapshotIsAcknowledgedOnlyAfterASpacedFlush(t *testing.T) {
 		require.Zero(f, f.config.Engine.Metrics().Ingest.Count)
 	})
 }
+
+func TestSmallSnapshotIsDurableWhenAcknowledgedBeforeTheUpgrade(t *testing.T) {
+	runWithStore(t, func(f *storeFixture) {
+		parts := f.exportParts()
+		state := parts[0].Header.State
+		state.AppliedIndex += 10
+		for _, part := range parts {
+			result := f.startPart(part)
+			f.runUnlocked(func() { require.NoError(f, <-result) })
+		}
+		indexes, err := f.config.Engine.ReadDurableIndexes()
+		require.NoError(f, err)
+		require.Equal(f, state.AppliedIndex, indexes[testShard])
+		require.Zero(f, f.config.Engine.Metrics().Ingest.Count)
+	})
+}
