@@ -188,6 +188,7 @@
 - [Style review of the changes since 11d02b0](reviews/style-review.md)
 - [A trial of the sweep by scan, of small values in the log, and of full volumes](reviews/sweep-tester.md)
 - [Testers of `4d6a9338`, and of the first fixes of cluster version 5](reviews/testers-of-the-first-fixes-of-version-5.md)
+- [Testers of the speed changes of cluster version 5](reviews/testers-of-the-speed-changes-of-version-5.md)
 - [A tester's check of transactions](reviews/transactions-tester.md)
 - [A trial of the changes since `b6f5f55`](reviews/trial-of-cluster-version-4.md)
 - [A trial of full disks, slow disks, admission and route lookups](reviews/trial-of-full-and-slow-disks.md)
@@ -300,6 +301,7 @@
 - [One rate-limited tenant failed every incremental backup](bugs/empty-pages-under-rate-limit.md)
 - [Empty requests took 200 times their size](bugs/empty-requests.md)
 - [An ended exact snapshot kept its space beside an ordinary snapshot](bugs/ended-hold-beside-a-snapshot.md)
+- [ENOSPC in a Raft snapshot of a merged shard stops the node](bugs/enospc-in-a-snapshot-of-a-merged-shard.md)
 - [Equal jitter on all nodes kept the leaderships moving](bugs/equal-jitter-moves-leaderships.md)
 - [A node erased the last copy of a split's right half](bugs/erased-survivor.md)
 - [Beyond 1,024 watches of an idle key, resolved timestamps stood still](bugs/excess-watches-never-resolve.md)
@@ -383,6 +385,7 @@
 - [A late change of a retention or a limit reached the name's next tenant](bugs/late-setting-reaches-a-successor.md)
 - [A late request undid a later retention, limit or backup](bugs/late-setting-undoes-later-one.md)
 - [The latency warning started at half its threshold](bugs/latency-warning-below-threshold.md)
+- [A change of leader on a link that has become slow discards the copy](bugs/leader-change-on-a-slow-link-discards-a-copy.md)
 - [A change of leader repeated the copy of a shard that takes writes](bugs/leader-change-repeats-a-busy-copy.md)
 - [Each change of leader discarded the copy in progress](bugs/leader-change-restarts-copy.md)
 - [Beside slow disks, a leader never hands over](bugs/leader-waits-for-a-fast-successor.md)
@@ -434,6 +437,7 @@
 - [The Node.js example dropped a misspelled condition](bugs/nodejs-dropped-condition.md)
 - [An early refusal of an upload ended the Node.js process](bugs/nodejs-early-response-ends-process.md)
 - [After an older copy has run, a node of two is refused on its newest directory](bugs/older-copy-replaces-boot-memory.md)
+- [One slow peer hid a slow node](bugs/one-slow-peer-hides-a-slow-node.md)
 - [At the minimum of open files, one node's disk stall ended another](bugs/open-files-reserve.md)
 - [A start on a full disk neither served nor exited](bugs/open-hangs-after-disk-error.md)
 - [In a cluster of two, the original evicted a moved node that had kept its address](bugs/original-evicts-node-that-kept-its-address.md)
@@ -527,6 +531,7 @@
 - [A rollback deleted keys that clients wrote while it ran](bugs/rollback-deletes-concurrent-writes.md)
 - [`--in-place` refused the backup that the cluster had been restored from](bugs/rollback-refuses-source-backup.md)
 - [Two rollbacks with the same start timestamp left a mixture of their backups](bugs/rollbacks-with-one-start-mix.md)
+- [A rolled-back approver aborts a recorded declaration](bugs/rolled-back-approver-aborts-a-declaration.md)
 - [A rolled-back node of two served beside a peer that had seen its later state](bugs/rolled-back-node-of-two-serves.md)
 - [The router's estimate of the time was missing, or ran ahead](bugs/router-time-estimate.md)
 - [A scan with `since` does not detect a rollback](bugs/scan-since-after-rollback.md)
@@ -550,8 +555,10 @@
 - [Slow downloads above the memory budget abort each other](bugs/slow-downloads-abort-each-other.md)
 - [A slow follower queued the entries of all its leaders](bugs/slow-follower-queues-all-entries.md)
 - [A restarted node on a slow machine takes over a minute to regain its leaderships](bugs/slow-leader-count-balancing.md)
+- [A link that becomes slow discards a Raft snapshot](bugs/slow-link-discards-a-raft-snapshot.md)
 - [On slow links, a node that had been away never rejoined its data shards](bugs/slow-links-keep-peer-excluded.md)
 - [A slow peer did not contest a wrong clock at a start](bugs/slow-peer-does-not-contest-boot-clock.md)
+- [Small shards are repaired slowly before `cluster upgrade`](bugs/slow-repair-before-the-upgrade.md)
 - [A slow store delayed a rollback's start beyond its request](bugs/slow-store-delays-a-rollbacks-start.md)
 - [Slow transfers kept others from the memory for large data](bugs/slow-transfers-fill-a-queue.md)
 - [Slow uploads above the memory budget aborted each other](bugs/slow-uploads-abort-each-other.md)
@@ -582,6 +589,7 @@
 - [A stalled watch ended the other calls on its connection](bugs/stalled-watch-closes-connection.md)
 - [One stalled disk failed every backup](bugs/stalled-worker-holds-requests.md)
 - [A clock's error at its start added to a later small step](bugs/start-error-adds-to-a-step.md)
+- [The start of equal stalls on three nodes degrades one by chance](bugs/start-of-equal-stalls-degrades-a-node.md)
 - [A node could not start on a volume without free space, and a failed start could panic](bugs/start-on-a-full-volume.md)
 - [A restarted node with a right clock adopted an outlier's time](bugs/started-node-adopts-an-outlier.md)
 - [Starved nodes with thousands of shards do not recover from a restart](bugs/starved-restart.md)
@@ -645,6 +653,7 @@
 - [Small gRPC responses took unbounded memory on a slow link](bugs/unsent-grpc-responses.md)
 - [More input that an unset variable leaves was accepted](bugs/unset-variables.md)
 - [An idle shard without a split key was rescanned every second](bugs/unsplittable-shard-is-rescanned.md)
+- [An approver with an unverified clock keeps a declaration pending](bugs/unverified-approver-keeps-a-declaration-pending.md)
 - [After an upgrade, the backup took its own manifest for a clone's](bugs/upgrade-round-is-another-history.md)
 - [The upgrade test raced with a refused node's exit](bugs/upgrade-test-races-with-exit.md)
 - [A backup to a URL succeeded into a local directory](bugs/url-as-directory.md)

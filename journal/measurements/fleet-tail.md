@@ -82,23 +82,25 @@ In the 35 s, puts above 50 ms spent 88% of their time in replication. Such gets 
 
 Sixty two-core servers had the same load and data each, from 18 four-core load machines, with the same faults. `--tenant-exponent 1.5` gave them hot sets of over half the fleet's size. Each column is one run, on different hosts.
 
-| | `154b7ee2` | With the first version of each change |
-| --- | --- | --- |
-| Contended servers | 3 | 0 |
-| Failed in the first 30 s; the next 35; with faults | 0.69; 0.57; 4.6% | None of 24.4 million |
-| Write / read p99 in the 35 s; the baseline's | 270 / 274; 26 / 14 | 67 / 55; 17 / 9.5 |
-| Write / read p50 in the 35 s | 11 / 9.2 | 15 / 11 |
-| The busiest node's requests a second, in those 35 s | 9,594 | 3,097 |
-| Copied in the first 65 s, GB | 3.0 | 13.9 |
-| Degradations; handovers | 175; 8,873 | 7; 5,363 |
-| Loading; reading back; `verify`, s | 230; 96; 25 | 89; 24; 13 |
-| Histories that passed | 18 of 18 | 18 of 18 |
+| | `154b7ee2` | With the first version of each change | With the fixes that followed the full run |
+| --- | --- | --- | --- |
+| Contended servers | 3 | 0 | 13 to 16 |
+| Failed in the first 30 s; the next 35; with faults | 0.69; 0.57; 4.6% | None of 24.4 million | None; none; 0.004% |
+| Write / read p99 in the 35 s; the baseline's | 270 / 274; 26 / 14 | 67 / 55; 17 / 9.5 | 85 / 74; 106 / 54, with 18 contended |
+| Write / read p50 in the 35 s | 11 / 9.2 | 15 / 11 | 19 / 15 |
+| The busiest node's requests a second, in those 35 s | 9,594 | 3,097 | 4,803 |
+| Copied in the first 65 s, GB | 3.0 | 13.9 | 12.2 |
+| Degradations; handovers | 175; 8,873 | 7; 5,363 | 110; 4,844 |
+| Loading; reading back; `verify`, s | 230; 96; 25 | 89; 24; 13 | 100; 75; 18 |
+| Histories that passed | 18 of 18 | 18 of 18 | 18 of 18 |
+
+The last column had a larger share of contended servers than the earlier run on 432, and is the evidence that the gain does not need quiet hosts. All its 664 failures followed the zone's return, which raised the p99 to between 0.7 and 2 s for 9 s.
 
 The first one reproduced the fleet's refusals, which no rig had done before. It showed three causes: a tenant's last shards stayed on one replica set, the partners of a busy node counted as slow and left it all the load, and two degraded survivors of a zone's loss could not relieve each other.
 
 The separate gain of each change is in its decision, measured on one machine or in a model: [copies](../decisions/snapshot-pipeline.md), [small copies](../decisions/small-snapshots-as-batches.md), [placement](../decisions/fleet-placement.md), [leaderships](../decisions/lasting-leaderships.md), [the client's wait](../decisions/waiting-after-a-refusal.md) and [the order of a round](../decisions/reads-before-writes.md).
 
-The four clusters took 38, 10, 26 and 357 core-hours.
+The five clusters took 38, 10, 26, 357 and 29 core-hours.
 
 **Mistakes.** The load machines' results were cut to a size that the rehearsal had never reached. That lost the last phase's latency for each second and node, and the samples of the status. Its totals are whole, and its failures by time come from the progress lines.
 The rehearsals were too small to show the connections of a returning zone.
