@@ -48,6 +48,21 @@ The p99 also rose to about 1.5 s for a few seconds at a time, before, during and
 
 Findings 4 to 6 were [traced and addressed later](../decisions/recovery-under-load.md).
 
+## At cluster version 5
+
+The default benchmark alternated between `4d6a9338` and `22a0a789` on a quiet machine. Each run offers 65% of its own peak. All failures were `overloaded`.
+
+| | `4d6a9338` | `22a0a789` |
+| --- | --- | --- |
+| Offered, thousands a second | 156, 187, 213 | 199, 209, 191 |
+| Success, % | 100, 99.72, 95.88 | 100, 99.88, 100 |
+| Raft snapshots, for 40 shards | 38, 36, 24 | 47, 44, 52 |
+| Handovers | 105, 85, 53 | 49, 59, 59 |
+| Time that the virtual CPUs waited for the host, s | 1.1, 0.5, 0.7 | 0.8, 0.4, 0.6 |
+
+**In no run had the zone caught up, or was latency normal, 70 s after its return.** The goal is 20 s. The new build sends more snapshots than there are shards, so some are repeated or follow splits and moves. That was not traced.
+The two remaining zones are nearly saturated at these rates, so a leader has no idle follower to send for it.
+
 ## One node
 
 `bench node-failure --cores-per-node 1 --peak 150000 --load-processes 3` offers 105,000 a second, which is 70% of that figure and 55% of the peak above. In one run no request failed, and the repair took 31 s.
