@@ -36,6 +36,7 @@ list_cases() {
 	echo pass declaration.pml
 	echo pass declaration.pml NODE_COUNT=4 COORDINATORS=6 TAKEOVER_NODES=0
 	echo pass declaration.pml NODE_COUNT=4 COORDINATORS=10 TAKEOVER_NODES=0 INACTIVE_NODES=8
+	echo pass declaration.pml NODE_COUNT=4 DECLARATION_COUNT=1 ROLLED_BACK_NODES=8
 	echo pass transaction.pml
 	echo pass transaction.pml ATTEMPTS=2
 	if [[ $# == 1 ]]; then
@@ -95,6 +96,7 @@ list_cases() {
 		echo fail declaration.pml MUTANT=$mutant
 	done
 	echo fail declaration.pml MUTANT=REINSTATE_BY_MAJORITY NODE_COUNT=4 COORDINATORS=10 TAKEOVER_NODES=0
+	echo fail declaration.pml MUTANT=ABORT_WITHOUT_RELEASE NODE_COUNT=4 DECLARATION_COUNT=1 ROLLED_BACK_NODES=8
 	for mutant in NO_INQUIRY_ON_VOTE NO_INQUIRY_ON_REQUEST NO_REPEATED_RELEASE; do
 		echo fail release.pml MUTANT=$mutant
 	done

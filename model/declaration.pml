@@ -28,6 +28,10 @@
 #ifndef INACTIVE_NODES
 #define INACTIVE_NODES 0
 #endif
+/* The nodes without a replica that can return with a disk from before their reservation. S4 keeps such a voter from serving. */
+#ifndef ROLLED_BACK_NODES
+#define ROLLED_BACK_NODES 0
+#endif
 
 /* -DMUTANT=NAME removes one safeguard. */
 #define NO_APPROVAL             1
@@ -40,6 +44,7 @@
 #define STORE_WITHOUT_MAJORITY  8
 #define RELEASE_ON_TIMEOUT      9
 #define REINSTATE_BY_MAJORITY   10
+#define ABORT_WITHOUT_RELEASE   11
 
 #define ALL_NODES ((1 << NODE_COUNT) - 1)
 #define VOTERS    7
@@ -61,6 +66,8 @@ Ranks declared[DECLARATION_COUNT];
 byte phase[DECLARATION_COUNT], coordinator[DECLARATION_COUNT], named[DECLARATION_COUNT];
 byte reserved[DECLARATION_COUNT], approved[DECLARATION_COUNT], approvers[DECLARATION_COUNT];
 byte reinstated[DECLARATION_COUNT], uncounted[DECLARATION_COUNT], coordinatorAnswers[DECLARATION_COUNT];
+/* These approvers have no record of the declaration. Each other one holds it, or has recorded its release. */
+byte forgotten[DECLARATION_COUNT];
 /* One takeover runs at a time. takeoverNode is the set of its node, or empty. */
 byte takeoverNode[DECLARATION_COUNT], takeoverAnswers[DECLARATION_COUNT];
 byte retired, hasServed, lostInCatalog;
@@ -156,12 +163,13 @@ inline reserve(n, d) {
 inline endTakeover(d) { takeoverNode[d] = 0; takeoverAnswers[d] = 0 }
 inline release(n, d) { REMOVE(reserved[d], n); REMOVE(approved[d], n) }
 
-/* Node self has the answer of node n. An answer without the declaration releases it. */
+/* Node self has the answer of node n. If n has released the declaration, so does self. */
 inline collectAnswer(self, n, d, answers) {
 	checkSuperseded(n, d);
 	if
 	:: isTrue -> mergeRecord(self, n)
 	:: !isTrue && HAS(approved[d], n) -> ADD(answers, n)
+	:: !isTrue && HAS(forgotten[d], n) && !IS_MUTANT(ABORT_WITHOUT_RELEASE) -> skip
 	:: else -> release(self, d)
 	fi
 }
@@ -225,6 +233,13 @@ end:
 	STEP(self == other && HAS(approved[d], self))
 		checkSuperseded(self, d);
 		WHEN(isTrue || IS_MUTANT(RELEASE_ON_TIMEOUT)) release(self, d) DONE
+	END
+
+	STEP(self == other && HAS(ROLLED_BACK_NODES & approvers[d] & ~forgotten[d], self) && coordinator[d] != self)
+		release(self, d); ADD(forgotten[d], self);
+		WHEN(HAS(takeoverNode[d], self)) endTakeover(d) DONE;
+		FOR_NODES(j) { recorded[self].ranks[j] = 0 }
+		skip
 	END
 
 	/* A retired node keeps its record, and passes it on under its next ID. */

@@ -2574,6 +2574,8 @@ type NodeReport struct {
 	LivePeerIds []uint64 `protobuf:"varint,110,rep,packed,name=live_peer_ids,json=livePeerIds,proto3" json:"live_peer_ids,omitempty"`
 	// The reserved declarations. A report to the controller has only the pending ones.
 	Declarations []*Declaration `protobuf:"bytes,111,rep,name=declarations,proto3" json:"declarations,omitempty"`
+	// Only in that answer: whether the node has recorded its release of the declaration that the request approves or withdraws.
+	HasReleasedDeclaration bool `protobuf:"varint,130,opt,name=has_released_declaration,json=hasReleasedDeclaration,proto3" json:"has_released_declaration,omitempty"`
 	// Only in that answer, unless it has the last page of serving and unconfirmed.
 	NextCursor *ReplicaCursor `protobuf:"bytes,113,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
 	// The ReportResponse.record_version for which the node has no replica and accepts none, or 0.
@@ -2778,6 +2780,13 @@ func (x *NodeReport) GetDeclarations() []*Declaration {
 		return x.Declarations
 	}
 	return nil
+}
+
+func (x *NodeReport) GetHasReleasedDeclaration() bool {
+	if x != nil {
+		return x.HasReleasedDeclaration
+	}
+	return false
 }
 
 func (x *NodeReport) GetNextCursor() *ReplicaCursor {
@@ -4275,7 +4284,7 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\f_learner_lag\"M\n" +
 	"\x0eLearnerProblem\x12\x14\n" +
 	"\x05cause\x18\x01 \x01(\tR\x05cause\x12%\n" +
-	"\x0eis_unreachable\x18\x02 \x01(\bR\risUnreachable\"\xba\v\n" +
+	"\x0eis_unreachable\x18\x02 \x01(\bR\risUnreachable\"\xf5\v\n" +
 	"\n" +
 	"NodeReport\x120\n" +
 	"\x04node\x18\x01 \x01(\v2\x1c.driftproof.internal.v1.NodeR\x04node\x12&\n" +
@@ -4302,7 +4311,8 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\x10waiting_replicas\x18R \x03(\v2&.driftproof.internal.v1.WaitingReplicaR\x0fwaitingReplicas\x12(\n" +
 	"\x10lacks_third_node\x18S \x01(\bR\x0elacksThirdNode\x12\"\n" +
 	"\rlive_peer_ids\x18n \x03(\x04R\vlivePeerIds\x12G\n" +
-	"\fdeclarations\x18o \x03(\v2#.driftproof.internal.v1.DeclarationR\fdeclarations\x12F\n" +
+	"\fdeclarations\x18o \x03(\v2#.driftproof.internal.v1.DeclarationR\fdeclarations\x129\n" +
+	"\x18has_released_declaration\x18\x82\x01 \x01(\bR\x16hasReleasedDeclaration\x12F\n" +
 	"\vnext_cursor\x18q \x01(\v2%.driftproof.internal.v1.ReplicaCursorR\n" +
 	"nextCursor\x12'\n" +
 	"\x0fvacated_version\x18p \x01(\x04R\x0evacatedVersion\x12=\n" +

@@ -929,6 +929,7 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.DelaysWrites = m.DelaysWrites
 	r.NeedsSeedsToGrow = m.NeedsSeedsToGrow
 	r.LacksThirdNode = m.LacksThirdNode
+	r.HasReleasedDeclaration = m.HasReleasedDeclaration
 	r.NextCursor = m.NextCursor.CloneVT()
 	r.VacatedVersion = m.VacatedVersion
 	r.Metrics = m.Metrics.CloneVT()
@@ -3882,6 +3883,18 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasReleasedDeclaration {
+		i--
+		if m.HasReleasedDeclaration {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.DelaysWrites {
 		i--
 		if m.DelaysWrites {
@@ -6609,6 +6622,9 @@ func (m *NodeReport) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	if m.DelaysWrites {
+		n += 3
+	}
+	if m.HasReleasedDeclaration {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -13668,6 +13684,26 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DelaysWrites = bool(v != 0)
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasReleasedDeclaration", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasReleasedDeclaration = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -23205,6 +23241,26 @@ func (m *NodeReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.DelaysWrites = bool(v != 0)
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasReleasedDeclaration", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasReleasedDeclaration = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -224,8 +224,10 @@ func (x *Declaration) GetNeedsApproval() bool {
 
 // Reservations is a node's durable record of the declarations that are reserved on it.
 type Reservations struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Declarations  []*Declaration         `protobuf:"bytes,1,rep,name=declarations,proto3" json:"declarations,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Declarations []*Declaration         `protobuf:"bytes,1,rep,name=declarations,proto3" json:"declarations,omitempty"`
+	// The latest declarations that have left this record, oldest first.
+	ReleasedIds   []uint64 `protobuf:"fixed64,2,rep,packed,name=released_ids,json=releasedIds,proto3" json:"released_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -263,6 +265,13 @@ func (*Reservations) Descriptor() ([]byte, []int) {
 func (x *Reservations) GetDeclarations() []*Declaration {
 	if x != nil {
 		return x.Declarations
+	}
+	return nil
+}
+
+func (x *Reservations) GetReleasedIds() []uint64 {
+	if x != nil {
+		return x.ReleasedIds
 	}
 	return nil
 }
@@ -513,9 +522,10 @@ const file_internal_wire_recovery_proto_rawDesc = "" +
 	"\fapprover_ids\x18\x04 \x03(\x04R\vapproverIds\x12%\n" +
 	"\x0ecoordinator_id\x18\x05 \x01(\x04R\rcoordinatorId\x12.\n" +
 	"\x13reinstated_node_ids\x18\x06 \x03(\x04R\x11reinstatedNodeIds\x12%\n" +
-	"\x0eneeds_approval\x18\a \x01(\bR\rneedsApproval\"W\n" +
+	"\x0eneeds_approval\x18\a \x01(\bR\rneedsApproval\"z\n" +
 	"\fReservations\x12G\n" +
-	"\fdeclarations\x18\x01 \x03(\v2#.driftproof.internal.v1.DeclarationR\fdeclarations\"\xbd\x02\n" +
+	"\fdeclarations\x18\x01 \x03(\v2#.driftproof.internal.v1.DeclarationR\fdeclarations\x12!\n" +
+	"\freleased_ids\x18\x02 \x03(\x06R\vreleasedIds\"\xbd\x02\n" +
 	"\x11InspectionRequest\x12\"\n" +
 	"\rlost_node_ids\x18\x02 \x03(\x04R\vlostNodeIds\x12E\n" +
 	"\vreservation\x18\x04 \x01(\v2#.driftproof.internal.v1.DeclarationR\vreservation\x12\x1f\n" +

@@ -4,8 +4,8 @@ Found in the simulator, from a lead of an independent model, in 12 of 12 seeds. 
 
 **Cause.** A starting node answers from its disk before any peer has checked that disk. The others took its answer as proof that it had never approved.
 
-**Fix.** Such an answer counts only from a node whose clock check has passed, which needs peers that accept its frames. Any other node counts as silent, which the model covers.
+**Fix.** Such an answer counts only with a record of the release. The first fix required a verified clock instead, and [caused an outage](unverified-approver-keeps-a-declaration-pending.md).
 
 **Test.** `TestRolledBackApproverAbortsNoRecordedDeclaration`.
 
-**Cost.** If that node's clock is unverified, the declaration stays pending until a later attempt, or until all active nodes answer and cancel it.
+**Cost.** Beside a rolled-back approver, the declaration stays pending until all active nodes answer and cancel it.

@@ -12,7 +12,7 @@ A *marked* test is [expected to fail](../../docs/testing.md#known-issues). The [
 | A late range deletion without `at` deletes later puts | [Fixed](../bugs/late-range-deletion.md) | `TestLateRangeDeletionSparesLaterPuts` |
 | A failed import's late write overwrites later writes | [Fixed](../bugs/failed-import-overwrites-later-writes.md) | `TestImportReplacesEarlierWritesButNoLaterOne`. Any other write with an unknown outcome may still apply later, as that code states |
 | Two declarations of lost nodes together remove a majority | [Fixed](../bugs/interrupted-declaration-returns.md) | `TestInterruptedDeclarationHasNoLateEffect`, `TestPartialApprovalDoesNotOutlastASecondDeclaration` |
-| A pending declaration retires a node that has returned | [Partly fixed](../bugs/pending-declaration-retires-a-returned-node.md) | `TestRestartedApproverRetiresNoReturnedNode`. `TestLateApprovalRetiresNoReturnedNode` is marked |
+| A pending declaration retires a node that has returned | [Fixed](../bugs/pending-declaration-retires-a-returned-node.md) | `TestRestartedApproverRetiresNoReturnedNode`, `TestLateApprovalRetiresNoReturnedNode` |
 | After a restart of five nodes, a rebuild may lose more than its shown plan | [Fixed](../bugs/shown-plan-is-forgotten.md) | `TestShownPlanSurvivesARestartOfAllNodes` |
 | Nothing syncs the ancestors of a data directory | Fixed | `TestOpenSyncsExistingAncestors`. The unreadable parent of a backup's directory cannot be opened, and so cannot be synced |
 | A late request moves a replica to a retired node | Not a bug | The node can become a voter, but its exit is then the failure of one of three: `TestLateAdditionOfARetiredNodeLosesNoWrite`. By reading, an unreplicated cluster's leader and controller are one process, which the node cannot reach separately |

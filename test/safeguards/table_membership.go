@@ -10,4 +10,8 @@ var membershipSafeguards = []safeguard{
 		name: "S3-needed-node-is-not-lost", guard: inSimulation("TestNodeThatAShardNeedsIsNotDeclaredLost"), expected: `does not contain .*no majority of shard 1`,
 		edits: []edit{replace("case neededBy[id] != 0:", "case false:")},
 	},
+	{
+		name: "S3-recorded-release", guard: inSimulation("TestRolledBackApproverAbortsNoRecordedDeclaration"), expected: `retired after it had served`,
+		edits: []edit{replace("reports[id].GetHasReleasedDeclaration()", "reports[id] != nil")},
+	},
 }

@@ -71,9 +71,9 @@ func (n *Node) collectApprovals(ctx context.Context, approved *wire.Declaration,
 			return nil
 		}
 		if held := findDeclaration(reports[id].GetDeclarations(), approved.Id); !held.IsApproved() {
-			// A rolled-back disk may have lost its approval. Its clock check cannot pass, since the peers refuse its frames (S4).
-			isTrusted := reports[id].GetVerifiedTime() != 0 || (id == self && reports[id] != nil)
-			missingIDs, hasExpired = append(missingIDs, id), hasExpired || (isTrusted && held == nil)
+			// A node without any record of the declaration counts as silent, since a rolled-back disk may have lost its approval.
+			// safeguard: S3-recorded-release
+			missingIDs, hasExpired = append(missingIDs, id), hasExpired || (held == nil && reports[id].GetHasReleasedDeclaration())
 		}
 	}
 	switch {

@@ -66,6 +66,7 @@ func (n *Node) applyInspection(ctx context.Context, request *wire.InspectionRequ
 	}
 	report := n.describeProcess()
 	report.Declarations = declarations
+	report.HasReleasedDeclaration = n.directory.HasReleasedDeclaration(cmp.Or(request.WithdrawnId, request.Reservation.GetId()))
 	return report, nil
 }
 
@@ -86,7 +87,7 @@ func (c *incarnation) handleInspection(encoded *wire.Request) (*wire.NodeReport,
 	if err != nil {
 		return nil, err
 	}
-	report.LivePeerIds, report.VerifiedTime = c.store.ListLivePeerIDs(), uint64(c.store.ReadVerifiedTime())
+	report.LivePeerIds = c.store.ListLivePeerIDs()
 	return report, c.statusPollCache.inspectionPager.AddStoreState(report, c.store, request.Cursor, runtime.Uint64)
 }
 

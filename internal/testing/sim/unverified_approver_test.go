@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/internal/base/keyspace"
-	"github.com/driftproof/driftproof/internal/testing/knownissue"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -40,7 +39,7 @@ func TestRestartedApproverAbortsAPendingRebuild(t *testing.T) {
 		holderCount := len(listHolders(c))
 		stopped.Start()
 		c.Sleep(30 * time.Second)
-		require.Zero(knownissue.ExpectFailure(t), holderCount, "all approvers run, and the declaration is pending")
+		require.Zero(c, holderCount, "all approvers run, and the declaration is pending")
 	})
 }
 
@@ -66,6 +65,6 @@ func TestApproverWithASkewedClockAbortsADeclaration(t *testing.T) {
 		approver.SetClockOffset(0)
 		stopped.Start()
 		c.Sleep(30 * time.Second)
-		require.Zero(knownissue.ExpectFailure(t), holderCount, "all approvers run, and the declaration is pending")
+		require.Zero(c, holderCount, "all approvers run, and the declaration is pending")
 	})
 }
