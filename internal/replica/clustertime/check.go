@@ -29,10 +29,14 @@ func (c *Clock) observeTick(now hlc.Reading) {
 	c.sample.waitDuration += min(interval, maxTickInterval)
 }
 
+// hasMoved reports whether the wall clock has left offset by enough to be worth a check before the next regular one.
+func (c *Clock) hasMoved(offset time.Duration, now hlc.Reading) bool {
+	return (now.Offset() - offset).Abs() > c.config.MaxClockSkew/10
+}
+
 // runCheck returns the nodes to ask now.
 func (c *Clock) runCheck(t *timeline, now hlc.Reading) (targets []keyspace.NodeID) {
-	// A smaller change is not worth a check before the next regular one.
-	if (now.Offset()-c.checkedOffset).Abs() > c.config.MaxClockSkew/10 || (c.nextCheckAt != 0 && now.Monotonic >= c.nextCheckAt) {
+	if c.hasMoved(c.checkedOffset, now) || (c.nextCheckAt != 0 && now.Monotonic >= c.nextCheckAt) {
 		// The seed outlasts a sample that sufficed, so that a healthy node keeps its connections.
 		if c.sample.seed == 0 || c.sample.isWidened {
 			c.sample.seed = c.config.DrawSeed()
@@ -70,6 +74,12 @@ func (c *Clock) concludeFromSample(t *timeline, p *poll, now hlc.Reading) {
 		c.acceptOffset(t, p, c.approachWall(t, p, now), now)
 		return
 	case !p.isFinal() && (isVerified || p.waitDuration < queryInterval):
+		return
+	// Silence does not stop a clock that has not moved, so asking all nodes would only make a cut-off zone dial each of them.
+	case isVerified && !c.hasMoved(t.verifiedOffset, now):
+		if now.Monotonic-c.sample.startedAt >= checkInterval {
+			c.sample.seed, c.nextCheckAt = 0, now.Monotonic
+		}
 		return
 	}
 	c.sample.isWidened, c.sample.waitDuration, c.nextQueryAt = true, 0, 0

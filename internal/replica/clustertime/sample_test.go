@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/driftproof/driftproof/internal/testing/knownissue"
 )
 
 // Each node that is asked during the partition gets a new connection at its end.
@@ -25,5 +23,19 @@ func TestCutOffZoneAsksFewNodesAtOnce(t *testing.T) {
 	}
 	require.False(t, node.Read().IsUnverified)
 	require.Positive(t, maxTargetCount)
-	require.LessOrEqual(knownissue.ExpectFailure(t), maxTargetCount, 2*sampleSize)
+	require.LessOrEqual(t, maxTargetCount, 2*sampleSize)
+}
+
+// The node reaches none of its sample at first, so only a later sample can show its drift.
+func TestDriftIsDetectedBesideASilentSample(t *testing.T) {
+	c := newTestCluster(90, 3)
+	c.run(2 * checkInterval)
+	node := c.nodes[0]
+	require.Len(t, node.sample.nodes, sampleSize)
+	for _, sampled := range node.sample.nodes[1:] {
+		c.nodes[sampled.id-1].partition = 1
+	}
+	node.wallOffset, node.monotonicOffset = time.Second, node.monotonicOffset+time.Second
+	c.run(2*checkInterval + answerTimeout)
+	require.Equal(t, []int{0}, c.listUnverified())
 }
