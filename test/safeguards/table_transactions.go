@@ -179,7 +179,7 @@ var transactionSafeguards = []safeguard{
 		edits: []edit{replace("refusal.GetCode() == wire.Code_CODE_CONDITION_FAILED", "false")},
 	},
 	{
-		name: "X2-stalled-claim", guard: inSimulation("TestStuckLockBlocksNoOtherKeyOfAWaitingTransaction"), expected: `a stuck lock blocked another key`,
+		name: "X2-stalled-claim", guard: inSimulation("TestStuckLockBlocksNoOtherKeyOfAWaitingTransaction"), expected: `other transactions held locks on the keys`,
 		edits: []edit{replace(" || other.isStalled", "")},
 	},
 	{

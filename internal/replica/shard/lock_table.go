@@ -13,7 +13,7 @@ import (
 )
 
 // lockTable indexes a leader's transaction records, from their proposal until their resolution is applied.
-// A call that waits for a lock claims its keys too, so that later calls queue behind it.
+// A call that waits for a lock claims its keys too, so that later prepares queue behind it.
 type lockTable struct {
 	// held is in log order, and claims in the order of arrival.
 	held, claims []*lock

@@ -43,14 +43,15 @@ func (r *Replica) loadRecords() {
 // makeClaim returns the keys that call needs in this shard, or nil if it passes all locks.
 func (r *Replica) makeClaim(call *Call) *lock {
 	request := call.Request
-	claim := &lock{TransactionRecord: &wire.TransactionRecord{TenantId: request.TenantId}, call: call}
+	// A call that takes no lock cannot make a claim wait longer.
+	claim := &lock{TransactionRecord: &wire.TransactionRecord{TenantId: request.TenantId}, call: call, passesClaims: true}
 	steps := request.Steps
 	switch {
 	case request.Operation == wire.Operation_OPERATION_FENCE:
 		// safeguard: X6-fence-waits
 		claim.isFence = true
 	case request.Operation == wire.Operation_OPERATION_PREPARE:
-		claim.isPrepare = true
+		claim.isPrepare, claim.passesClaims = true, false
 		steps, claim.Ranges = r.selectPart(call)
 	case !request.IsWrite() || (call.expiries != nil && !call.expiries.awaitsLock):
 		return nil

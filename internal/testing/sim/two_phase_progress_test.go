@@ -168,6 +168,7 @@ func TestStuckLockBlocksNoOtherKeyOfAWaitingTransaction(t *testing.T) {
 	runTwoPhase(t, Config{NodeCount: 9, RepairDelay: time.Hour, Retention: time.Minute}, func(f *twoPhaseFixture) {
 		primaryNodes, readAt := f.separateShards(), f.put("x")
 		f.prepareBoth()
+		later := f.beginAttempt()
 		f.Partition(primaryNodes...)
 		f.Sleep(2 * time.Second)
 		wait := f.start(func() {
@@ -176,6 +177,8 @@ func TestStuckLockBlocksNoOtherKeyOfAWaitingTransaction(t *testing.T) {
 		})
 		startedAt := f.now
 		f.put("y")
+		require.Less(f, f.now-startedAt, time.Second, "a stuck lock blocked another key")
+		later.prepare(makePutStep("y"))
 		require.Less(f, f.now-startedAt, time.Second, "a stuck lock blocked another key")
 		wait()
 	})
@@ -223,7 +226,7 @@ func TestWaitingScanDelaysNoTransaction(t *testing.T) {
 
 func TestSlowLockBlocksNoOtherKeyOfAWaitingTransaction(t *testing.T) {
 	runTwoPhase(t, twoPhaseConfig, func(f *twoPhaseFixture) {
-		require.Less(knownissue.ExpectFailure(t), f.timeBesideSlowLock(func() error {
+		require.Less(f, f.timeBesideSlowLock(func() error {
 			_, err := f.transact(kvclient.Transaction{Items: makePuts("y", "z")})
 			return err
 		}, kvclient.Transaction{Items: makePuts("y")}), time.Second)
