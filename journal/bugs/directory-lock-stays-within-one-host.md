@@ -8,4 +8,4 @@ Found by an independent model, with two `bindfs` mounts that share the locks of 
 
 **Test.** `TestLockReachesAnotherMount`. NFS itself was not run.
 
-**Cost.** Each directory has one more file. A share that is mounted without locks still excludes nothing, and a run of an earlier release does not exclude one of this release.
+**Cost.** Each directory has one more file. A share that is mounted without locks still excludes nothing.

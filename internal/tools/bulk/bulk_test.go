@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -83,4 +84,18 @@ func TestLockReachesAnotherMount(t *testing.T) {
 	lock, err = LockDirectory(second)
 	require.NoError(t, err)
 	require.NoError(t, lock.Close())
+}
+
+func TestLockExcludesThePreviousRelease(t *testing.T) {
+	path := t.TempDir()
+	directory, err := os.Open(path)
+	require.NoError(t, err)
+	require.NoError(t, syscall.Flock(int(directory.Fd()), syscall.LOCK_EX))
+	_, err = LockDirectory(path)
+	require.ErrorIs(t, err, syscall.EWOULDBLOCK)
+
+	require.NoError(t, directory.Close())
+	locked, err := LockDirectory(path)
+	require.NoError(t, err)
+	require.NoError(t, locked.Close())
 }

@@ -37,14 +37,18 @@ func LockDirectory(path string) (*LockedDirectory, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
-		return nil, errors.Join(fmt.Errorf("cannot lock %s, which another backup or export may be writing to: %w", path, err), lock.Close())
-	}
 	directory, err := os.Open(path)
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
-	return &LockedDirectory{File: directory, lock: lock}, nil
+	locked := &LockedDirectory{File: directory, lock: lock}
+	// The previous release, which can still run during an upgrade, locks only the directory.
+	for _, file := range []*os.File{lock, directory} {
+		if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+			return nil, errors.Join(fmt.Errorf("cannot lock %s, which another backup or export may be writing to: %w", path, err), locked.Close())
+		}
+	}
+	return locked, nil
 }
 
 // createDirectory is a durable os.MkdirAll. It opens only the parents of the directories that it creates, since others may be unreadable.
