@@ -134,6 +134,13 @@ func (p *process) runNode(ctx context.Context, listeners listeners) error {
 	if p.node, err = core.Open(p.makeCoreConfig(pool, bootDirectory)); err != nil {
 		return err
 	}
+	stallCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		for waitForNewStall(stallCtx, p.node.GetLatestStall) {
+			pool.AbortLocalCalls()
+		}
+	}()
 	config.Logger.Info("listening", "address", endpoints.grpcAdvertised, "http_address", endpoints.httpAdvertised,
 		"zone", config.Zone, "data_directory", config.DataDirectory, "memory", config.Memory.String(), "fault_injection", config.FaultInjection,
 		"secure", p.certificates != nil, "build", config.BuildName,

@@ -7,8 +7,8 @@ import (
 
 const stallCheckInterval = 500 * time.Millisecond
 
-// waitForNewStall reports whether a worker has stalled since the call and before the end of ctx.
-// Such a worker holds the requests that it had accepted. One that was stalled already accepts none.
+// waitForNewStall reports whether a worker or a read has stalled since the call and before the end of ctx. That holds the requests that it had accepted.
+// After an earlier stall, the worker accepts none, and the leaderships have left the disk.
 // Two successive checks must agree, because a cycle that a pause of the process has interrupted looks stalled until it resumes.
 func waitForNewStall(ctx context.Context, getLatestStall func() time.Duration) bool {
 	for initial, wasStalled := getLatestStall(), false; ; {

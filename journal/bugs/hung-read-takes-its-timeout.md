@@ -1,9 +1,17 @@
-# A hung read takes its whole timeout (open)
+# A hung read took its whole timeout
 
-**Found by** reading, after [the fix for stalled workers](stalled-worker-holds-requests.md). It was not seen on real processes.
+**Found by** reading, after [the fix for stalled workers](stalled-worker-holds-requests.md).
 
-**Cause.** A node detects a hung sync and a blocked worker, but not a read that hangs while syncs succeed. It keeps its leaderships and its client streams.
+**Cause.** A node detected a hung sync and a blocked worker, but not a read that hangs while syncs succeed. It kept its leaderships and its client streams.
+A request that the stalled node had itself received over HTTP or gRPC uses no stream, so it took its timeout beside a blocked worker too.
 
-**Options.** None was built. Timing whole gets or scans would make all nodes count as down when their disks are only overloaded. Timing each read of a file is exact, and needs a wrapper around the engine's file system.
+**Fix.** The engine counts the reads of its files in two generations, without a clock. Each tick starts a new generation once the older one has ended. A read that lasts 2 s counts as a sync of that age,
+so the rules for syncs apply: the leaderships move if the majority's disks are much faster, and from 3 s the node counts as down unless a shard needs it. The stall ends the client streams, and now the node's calls to itself too.
 
-**Test.** `TestHungReadCountsAsAStall` is expected to fail.
+**Options.** Timing whole gets or scans would make a node count as stalled when its disk is only busy. Making the node silent without reporting the age to its peers would silence all nodes when shared storage hangs.
+
+**Measured.** In three real processes whose build blocked the leader's reads of files, a get through another node succeeded after 3.0 s. One through the hung node failed after 5.0 s, and with the abort of local calls succeeded after 2.9 s.
+
+**Tests.** `TestHungReadCountsAsAStall`, `TestSlowReadsAreNoStall` and `TestAbortEndsOnlyTheLocalCallsInProgress`. The first used to block a task of the pool without a read. It now blocks a file under a real get, and also checks the leaderships, the silence and the recovery.
+
+**Cost.** Two atomic additions for each read of a file, and an entry in a map for each call of a node to itself. Reads of the Raft log are not timed.

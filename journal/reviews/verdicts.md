@@ -60,7 +60,7 @@ A *marked* test is [expected to fail](../../docs/testing.md#known-issues). The [
 | A slow follower queues the entries of all its leaders | [Fixed](../bugs/slow-follower-queues-all-entries.md) | `TestSlowWorkerQueuesABoundedSizeOfEntries` |
 | Four stalled tenants block a Node.js client | [Fixed](../bugs/stalled-tenants-block-nodejs-client.md) | `TestNodeJSCallQueue` |
 | A Node.js call waits without a bound under sustained overload | Not a bug | It waits behind the program's own calls, and only while those complete, so that a burst succeeds. In an outage it fails: `TestNodeJSCallQueue` |
-| A read that hangs in a file takes its whole timeout | [Open](../bugs/hung-read-takes-its-timeout.md) | Marked: `TestHungReadCountsAsAStall` |
+| A read that hangs in a file takes its whole timeout | [Fixed](../bugs/hung-read-takes-its-timeout.md) | `TestHungReadCountsAsAStall` |
 
 ## Security
 

@@ -23,7 +23,7 @@ const (
 	heartbeatReply
 )
 
-// diskHangTimeout is the age of a sync from which a node beside working peers counts as down.
+// diskHangTimeout is the age of a sync or a read from which a node beside working peers counts as down.
 const diskHangTimeout = 3 * time.Second
 
 // heartbeats exchanges the node's heartbeats, which renew ceilings and leases and carry its state.
@@ -118,7 +118,7 @@ func (h *heartbeats) makeHeartbeat(to keyspace.NodeID, kind heartbeatKind) *wire
 	heartbeat.IsReply, heartbeat.WantsReply = kind == heartbeatReply, kind == heartbeatRequest
 	heartbeat.IsDraining = s.isDraining.Load()
 	heartbeat.IsCatchingUp, heartbeat.IsOverloaded = !s.hasCaughtUp.Load(), s.wasOverloaded(now.Monotonic)
-	syncLatency := s.syncer.getLatency(now)
+	syncLatency := s.getDiskLatency(now)
 	heartbeat.SyncLatency, heartbeat.DiskSlow, heartbeat.DiskFull = int64(syncLatency), syncLatency > lease.MaxFastSyncLatency, s.config.Space.IsFull()
 	heartbeat.DiskExhausted = s.config.Space.IsExhausted()
 	status := s.health.getStatus()
@@ -129,7 +129,7 @@ func (h *heartbeats) makeHeartbeat(to keyspace.NodeID, kind heartbeatKind) *wire
 	return heartbeat
 }
 
-// updateDiskHang makes the node silent until its present sync ends, once all its shards have a majority with fast disks without it.
+// updateDiskHang makes the node silent until its hung sync or read ends, once all its shards have a majority with fast disks without it.
 // It can neither answer a rebooted peer (R5) nor take a snapshot, and only silence makes the peers stop waiting for it (R4).
 // A shard that needs the node keeps it, because it still confirms reads.
 func (h *heartbeats) updateDiskHang() {
@@ -139,5 +139,5 @@ func (h *heartbeats) updateDiskHang() {
 		return member.Node() != s.config.Node && peer.IsAlive() && peer.SyncLatency <= lease.MaxFastSyncLatency
 	}
 	needsNode := func(replica *shard.Replica) bool { return !replica.Status().Descriptor.HasQuorum(isFastPeer) }
-	h.isDiskHung.Store(s.syncer.getSyncAge(s.config.Clock.Read()) >= diskHangTimeout && (h.isDiskHung.Load() || !slices.ContainsFunc(s.registry.list(), needsNode)))
+	h.isDiskHung.Store(s.getDiskStallAge(s.config.Clock.Read()) >= diskHangTimeout && (h.isDiskHung.Load() || !slices.ContainsFunc(s.registry.list(), needsNode)))
 }

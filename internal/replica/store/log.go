@@ -68,11 +68,6 @@ func (s *syncer) recordTick(now time.Duration) {
 	s.tickedAt.Store(int64(now))
 }
 
-// getLatency returns the one measure by which members judge this disk.
-func (s *syncer) getLatency(now hlc.Reading) time.Duration {
-	return max(s.getSyncAge(now), time.Duration(s.peakLatency.Load()))
-}
-
 func (s *syncer) endPass(now hlc.Reading) {
 	// safeguard: fix-recovered-disk
 	if age := s.getSyncAge(now); age >= time.Duration(s.peakLatency.Load()) || now.Monotonic >= s.peakUntil {

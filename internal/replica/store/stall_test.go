@@ -1,12 +1,19 @@
 package store
 
 import (
+	"errors"
+	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/driftproof/driftproof/internal/testing/knownissue"
+	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/storage/mvcc"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -27,14 +34,69 @@ func TestStalledWorkerRefusesNewCalls(t *testing.T) {
 	})
 }
 
-func TestHungReadCountsAsAStall(t *testing.T) {
-	runWithStore(t, func(f *storeFixture) {
-		resumed := make(chan struct{})
-		defer close(resumed)
-		f.runUnlocked(func() {
-			f.store.reads.getPool.Submit(func() { <-resumed })
-			time.Sleep(3 * workerStallTimeout)
+// runWithDelayedGets starts keyCount gets in one task of the store. waitForDisk precedes each of their reads of a file.
+func runWithDelayedGets(t *testing.T, keyCount int, waitForDisk func(), test func(f *storeFixture, isFinished *atomic.Bool)) {
+	var isDelayed atomic.Bool
+	fileSystem := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if isDelayed.Load() && operation.Kind == errorfs.OpFileReadAt {
+			waitForDisk()
+		}
+		return nil
+	}))
+	runWithEngineFS(t, fileSystem, func(f *storeFixture) {
+		engine := f.config.Engine
+		batch := engine.NewBatch()
+		for index := range keyCount {
+			batch.PutVersion(testShard, 1, fmt.Append(nil, index), mvcc.Version{Timestamp: 1, Value: make([]byte, 64<<10)}, keyspace.RequestID{})
+		}
+		f.runUnlocked(func() { require.NoError(f, errors.Join(batch.Commit(), engine.Flush())) })
+		isDelayed.Store(true)
+		defer isDelayed.Store(false)
+		var isFinished atomic.Bool
+		f.store.reads.getPool.Submit(func() {
+			defer isFinished.Store(true)
+			reader := engine.NewReader()
+			for index := range keyCount {
+				_, isFound, err := reader.Get(1, fmt.Append(nil, index), 1)
+				assert.True(f, isFound, err)
+			}
+			assert.NoError(f, reader.Close())
 		})
-		require.NotZero(knownissue.ExpectFailure(f.T), f.store.GetLatestStall(), "no stall ends the client streams, so the read is not repeated elsewhere")
+		test(f, &isFinished)
+	})
+}
+
+func TestHungReadCountsAsAStall(t *testing.T) {
+	var isResumed atomic.Bool
+	waitForDisk := func() {
+		for !isResumed.Load() {
+			time.Sleep(tickInterval)
+		}
+	}
+	runWithDelayedGets(t, 1, waitForDisk, func(f *storeFixture, isFinished *atomic.Bool) {
+		defer isResumed.Store(true)
+		for deadline := f.Read().Monotonic + 3*workerStallTimeout; f.Read().Monotonic < deadline; {
+			f.advanceTime()
+		}
+		require.NotZero(f, f.store.GetLatestStall(), "no stall ends the client streams, so the read is not repeated elsewhere")
+		require.True(f, f.store.readConditions().IsDiskStalled, "the leaderships stay")
+		require.Nil(f, f.store.heartbeats.makeHeartbeat(2, heartbeatReply), "the node does not count as down")
+
+		isResumed.Store(true)
+		f.advanceTime()
+		require.True(f, isFinished.Load())
+		require.Zero(f, f.store.GetLatestStall())
+		require.NotNil(f, f.store.heartbeats.makeHeartbeat(2, heartbeatReply))
+	})
+}
+
+func TestSlowReadsAreNoStall(t *testing.T) {
+	runWithDelayedGets(t, 32, func() { time.Sleep(readHangTimeout / 2) }, func(f *storeFixture, isFinished *atomic.Bool) {
+		startedAt := f.Read().Monotonic
+		for !isFinished.Load() {
+			f.runUnlocked(func() { time.Sleep(tickInterval) })
+			require.Zero(f, f.store.GetLatestStall())
+		}
+		require.Greater(f, f.Read().Monotonic-startedAt, 3*workerStallTimeout)
 	})
 }

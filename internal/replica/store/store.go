@@ -121,6 +121,7 @@ type Store struct {
 	registry      registry
 	claims        claims
 	syncer        syncer
+	readMonitor   readMonitor
 	truncator     *logTruncator
 	confirmations confirmations
 	health        nodeHealth

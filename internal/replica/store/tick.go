@@ -27,6 +27,7 @@ func (t *ticker) tick(interval time.Duration) {
 	s.tickClock()
 	now := s.config.Clock.Read()
 	s.syncer.recordTick(now.Monotonic)
+	s.tickReads(now.Monotonic)
 	// safeguard: fix-own-pause
 	if t.pause.recordTick(now.Monotonic, interval) {
 		for _, node := range s.peers.EndSilentEpochs(now) {

@@ -42,3 +42,29 @@ func TestConcurrentLocalCallsGetTheirOwnResponsesInBatches(t *testing.T) {
 	callers.Wait()
 	require.Less(t, batchCount.Load(), int64(callerCount*callCount/4))
 }
+
+func TestAbortEndsOnlyTheLocalCallsInProgress(t *testing.T) {
+	const address = "local:1"
+	heldResponses := make(chan func())
+	pool := NewPool(Config{LocalAddress: address, Local: func(requests []*wire.Request, respond func(*wire.Response)) {
+		if len(requests[0].Value) > 0 {
+			echoValues(requests, respond)
+		} else {
+			heldResponses <- func() { echoValues(requests, respond) }
+		}
+	}})
+	defer pool.Close()
+	errs := make(chan error)
+	go func() {
+		_, err := pool.Call(t.Context(), address, newPut(nil))
+		errs <- err
+	}()
+	respondLate := <-heldResponses
+	pool.AbortLocalCalls()
+	respondLate()
+	require.ErrorIs(t, <-errs, errLocalCallAborted)
+
+	response, err := pool.Call(t.Context(), address, newPut([]byte("later")))
+	require.NoError(t, err)
+	require.Equal(t, []byte("later"), response.Value)
+}

@@ -98,6 +98,9 @@ func (p *Pool) Call(ctx context.Context, address string, request *wire.Request) 
 	return response, nil
 }
 
+// AbortLocalCalls fails the calls to LocalAddress that are in progress, as the end of a connection does. Their requests may still be executed.
+func (p *Pool) AbortLocalCalls() { p.local.abortCalls() }
+
 func (p *Pool) isLocal(address string) bool {
 	return p.config.Local != nil && address == p.config.LocalAddress && p.ctx.Err() == nil
 }

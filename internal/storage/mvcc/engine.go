@@ -30,6 +30,7 @@ type Engine struct {
 	spanInspector
 	runRecorder
 	workMonitor
+	readTracker
 
 	manifests manifestTracker
 	rewrites  blobRewrites

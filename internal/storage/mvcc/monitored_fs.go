@@ -98,6 +98,7 @@ func (m monitoredFS) OpenReadWrite(path string, category vfs.DiskWriteCategory, 
 }
 
 func (m monitoredFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	defer m.engine.beginRead().Add(-1)
 	file, err := m.FS.Open(path, options...)
 	if errors.Is(err, fs.ErrNotExist) && strings.HasSuffix(path, blobFileSuffix) {
 		return nil, m.reportCorruption(path, err)
@@ -163,11 +164,13 @@ func (f *monitoredFile) SyncTo(length int64) (bool, error) {
 }
 
 func (f *monitoredFile) Read(buffer []byte) (int, error) {
+	defer f.fs.engine.beginRead().Add(-1)
 	byteCount, err := f.File.Read(buffer)
 	return byteCount, f.fs.reportError("read", f.path, err)
 }
 
 func (f *monitoredFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	defer f.fs.engine.beginRead().Add(-1)
 	byteCount, err := f.File.ReadAt(buffer, offset)
 	return byteCount, f.fs.reportError("read", f.path, err)
 }
