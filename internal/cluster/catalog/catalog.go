@@ -49,6 +49,8 @@ type Config struct {
 	MaxClockSkew time.Duration
 	// HasRestarted is false during the first run of the node's data directory.
 	HasRestarted bool
+	// CheckSpace returns the error for a client's request that adds records, while the catalog's disks have no space for deletes (S12).
+	CheckSpace func() error
 	// RequestTimeout is shared by the calls of Acquire in one term. If it is nil, the timeout is fixed.
 	RequestTimeout *RequestTimeout
 }

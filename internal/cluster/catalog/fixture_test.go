@@ -68,8 +68,8 @@ func newFixture(t *testing.T, shardCount int) *fixture {
 func (f *fixture) acquire(term uint64) (*catalog.Catalog, error) {
 	return catalog.Acquire(f.ctx, catalog.Config{
 		Router: f.cluster.NewRouter(), Runtime: task.System{}, Clock: f.controllerClock, Logger: slog.New(slog.DiscardHandler),
-		HasRestarted: f.hasRestarted,
-		Retention:    retention, GCInterval: tick, MaxClockSkew: catalogtest.MaxClockSkew, ForwardClock: func(hlc.Timestamp) {},
+		HasRestarted: f.hasRestarted, CheckSpace: func() error { return nil },
+		Retention: retention, GCInterval: tick, MaxClockSkew: catalogtest.MaxClockSkew, ForwardClock: func(hlc.Timestamp) {},
 	}, term, f.plan)
 }
 

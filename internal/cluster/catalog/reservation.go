@@ -65,6 +65,9 @@ func (t *transaction) changeReservation(origin Origin, request *wire.TenantReser
 	case request.Name != "" && !t.isNameFree(request.Name):
 		return nil, describeExistingTenant(request.Name)
 	case request.TenantId == 0:
+		if err := t.catalog.config.CheckSpace(); err != nil {
+			return nil, err
+		}
 		reservation.TenantId = t.issueTenantID(keyspace.TenantID(request.SourceTenantId).GroupRule())
 	}
 	tenant, key := &wire.Tenant{Id: reservation.TenantId, Name: request.Name}, makeIDKey(deletionPrefix, reservation.TenantId)

@@ -45,6 +45,9 @@ func (c *Catalog) StartRestoreJob(ctx context.Context, origin Origin, options *w
 		if t.getItem(resultKey) != nil {
 			return wire.Errorf(wire.Code_CODE_OUTCOME_UNKNOWN, "the request has started a restore that is no longer listed")
 		}
+		if err := c.config.CheckSpace(); err != nil {
+			return err
+		}
 		if err := t.admitChange(origin, subjectRestores); err != nil {
 			return err
 		}

@@ -50,6 +50,10 @@ func (c *Catalog) ChangeSettings(ctx context.Context, origin Origin, request *wi
 			return wire.Errorf(wire.Code_CODE_CONDITION_FAILED,
 				"no retention or limit can be changed during a restore, which sets them and stops cleanup; if the restore was interrupted, repeat its command")
 		}
+		// A change of a retention can free space.
+		if err := c.config.CheckSpace(); err != nil && (request.GetLimit() != nil || request.GetLimits() != nil) {
+			return err
+		}
 		if err := t.checkTenantPrecedes(origin, request); err != nil {
 			return err
 		}

@@ -29,8 +29,8 @@ func (c *Catalog) CreateSnapshot(ctx context.Context, origin Origin, request *wi
 		if result, _ = getRecord[wire.ResultRecord](t, resultKey); result != nil {
 			return nil
 		}
-		if prepareErr != nil {
-			return prepareErr
+		if err := cmp.Or(prepareErr, c.config.CheckSpace()); err != nil {
+			return err
 		}
 		if t.clock.IsUnverified {
 			return wire.Errorf(wire.Code_CODE_CLOCK_SKEW, "the controller's clock is not verified, so it cannot set the snapshot's expires_at")

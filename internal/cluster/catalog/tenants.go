@@ -29,6 +29,9 @@ func (c *Catalog) CreateGroupedTenant(ctx context.Context, origin Origin, name, 
 		if result, resultVersion = getRecord[wire.ResultRecord](t, resultKey); result != nil {
 			return nil
 		}
+		if err := c.config.CheckSpace(); err != nil {
+			return err
+		}
 		// A request for a taken name undoes nothing, so concurrent ones need not refuse each other.
 		if err := t.admitChangeIf(t.isNameFree(name), origin, changed); err != nil {
 			return err

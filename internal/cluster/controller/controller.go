@@ -36,6 +36,7 @@ const (
 
 // Store is the part of store.Store that a Controller uses.
 type Store interface {
+	CheckCatalogSpace() error
 	GetReplica(keyspace.ShardID) (store.ReplicaStatus, bool)
 	GetReplication(ctx context.Context, node, voter keyspace.NodeID) (*wire.NodeReplication, error)
 	HasLease(ctx context.Context, id keyspace.ShardID, term uint64) bool

@@ -29,6 +29,8 @@ func (n *testNode) GetReplication(_ context.Context, node, _ keyspace.NodeID) (*
 	return result, nil
 }
 
+func (n *testNode) CheckCatalogSpace() error { return nil }
+
 func (n *testNode) HasLease(context.Context, keyspace.ShardID, uint64) bool { return false }
 
 func TestLostVoterBeyondTheReplicationFactorIsMissing(t *testing.T) {

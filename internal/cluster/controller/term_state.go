@@ -57,7 +57,7 @@ func startTerm(ctx context.Context, config Config, term uint64, timeout *catalog
 	acquired, err := catalog.Acquire(ctx, catalog.Config{
 		Router: config.Router, Runtime: config.Runtime, Clock: config.Clock, Logger: config.Logger, RequestTimeout: timeout,
 		Retention: config.Retention, GCInterval: config.GCInterval, MaxClockSkew: config.MaxClockSkew, ForwardClock: config.ForwardClock,
-		HasRestarted: config.HasRestarted,
+		HasRestarted: config.HasRestarted, CheckSpace: config.Store.CheckCatalogSpace,
 	}, term, config.Plan)
 	if err != nil {
 		return nil, err

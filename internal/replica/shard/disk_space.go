@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/driftproof/driftproof/internal/base/clusterversion"
@@ -45,6 +46,12 @@ func (d *shardData) MeasureLockedBytes() (byteCount int64) {
 	return byteCount
 }
 
+// isTokenCreation takes a write to the catalog.
+func isTokenCreation(request *wire.Request) bool {
+	var entry wire.TokenLogEntry
+	return bytes.HasPrefix(request.Key, []byte(keyspace.TokenLogPrefix)) && entry.UnmarshalVT(request.Value) == nil && entry.Creation != nil
+}
+
 // delayWrite takes the result of checkSpace, and reports whether it has delayed or refused call.
 // A write waits for the leader's recent writes in order, since among retries some would never get their turn.
 func (r *Replica) delayWrite(call *Call, code wire.Code) bool {
@@ -52,7 +59,9 @@ func (r *Replica) delayWrite(call *Call, code wire.Code) bool {
 		call.Finish(refusal)
 		return true
 	}
-	if code == wire.Code_CODE_OK || call.tenant() == keyspace.CatalogTenant {
+	// The controller refuses the catalog's other additions, since each of its transactions has many changes.
+	isCatalog := call.tenant() == keyspace.CatalogTenant
+	if code == wire.Code_CODE_OK || (isCatalog && (!isTokenCreation(call.Request) || r.checkDeletionSpace() == wire.Code_CODE_OK)) {
 		return false
 	}
 	detail := "reads and deletes still work"

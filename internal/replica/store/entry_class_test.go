@@ -65,3 +65,19 @@ func TestLocksReserveTheSpaceOfTheirResolution(t *testing.T) {
 		require.Equal(f, initialBytes, f.config.Space.ReadFreeBytes(diskspace.Cleanup))
 	})
 }
+
+// The catalog's entries have the same class as these.
+func TestEntryWithoutDataHasAFloorUnlessTheMajorityNeedsIt(t *testing.T) {
+	fileSystem := vfs.NewMem()
+	runWithEngineFS(t, fileSystem, func(f *storeFixture) {
+		isAppended := func(availableBytes uint64, neededContext []byte) bool {
+			f.setAvailableBytes(fileSystem, availableBytes)
+			initialIndex := f.getLastIndex()
+			f.deliverCommand(&wire.Command{Sequence: 1}, 0, neededContext)
+			return f.getLastIndex() > initialIndex
+		}
+		require.True(f, isAppended(testReserveBytes/16+1<<20, nil))
+		require.False(f, isAppended(testReserveBytes/16, nil))
+		require.True(f, isAppended(testReserveBytes/16, binary.LittleEndian.AppendUint64(nil, 100)))
+	})
+}

@@ -3,6 +3,7 @@ package store
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -48,9 +49,9 @@ func (g *spaceGuard) admitAppend(slot *slot, received envelope) (isAdmitted bool
 	// A leader refuses puts and deletes only for the sake of a follower that it needs.
 	case class != diskspace.Quorum && !isNeeded:
 		isAdmitted = space.Allocate(class, byteCount)
-	case class != diskspace.Quorum && isInFlight:
+	case isInFlight && (class != diskspace.Quorum || !isNeeded):
 		isAdmitted = space.Allocate(diskspace.Cleanup, byteCount)
-	// These entries are small, and the deletion of a tenant may be the only way to free the disk.
+	// These entries are small, and the deletion of a tenant may be the only way to free the disk. CheckCatalogSpace stops those that only take space.
 	case isInFlight:
 		space.RecordAllocation(byteCount)
 		isAdmitted = true
@@ -133,4 +134,29 @@ func (w *worker) markNeededAppend(follower keyspace.NodeID, id keyspace.ShardID,
 	if slot := w.slots[id]; w.store.config.VersionGate.IsActive(clusterversion.Fenced) && slot.replica.Member.NeedsFullVoter() {
 		message.Context = binary.LittleEndian.AppendUint64(nil, uint64(slot.log.MeasureSuffix(message.GetIndex(), math.MaxInt64)))
 	}
+}
+
+// CheckCatalogSpace returns an error if this node, or a voter that the catalog's majority needs, has no space for deletes (S12).
+func (s *Store) CheckCatalogSpace() error {
+	replica, view := s.registry.get(keyspace.CatalogShard), s.peers.GetView()
+	if replica == nil {
+		return nil
+	}
+	hasSpace := func(member *wire.Replica) bool {
+		if member.Node() == s.config.Node {
+			return !s.config.Space.IsExhausted()
+		}
+		peer := view.GetPeer(member.Node())
+		return peer.IsAlive() && !peer.DiskExhausted
+	}
+	isExhausted := func(member *wire.Replica) bool {
+		return !hasSpace(member) && (member.Node() == s.config.Node || view.GetPeer(member.Node()).IsAlive())
+	}
+	switch descriptor := replica.Status().Descriptor; {
+	case slices.ContainsFunc(descriptor.Replicas, isExhausted) && !descriptor.HasQuorum(hasSpace):
+		return wire.Errorf(wire.Code_CODE_DISK_FULL, "the catalog needs a replica whose disk is nearly full; the deletion of a tenant or a snapshot still works")
+	case s.config.Space.IsExhausted(): // The leadership will move.
+		return wire.Errorf(wire.Code_CODE_UNAVAILABLE, "the disk of the catalog's leader is nearly full")
+	}
+	return nil
 }

@@ -1,0 +1,42 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+func TestCatalogRefusesAdditionsWithoutSpaceForDeletes(t *testing.T) {
+	const reserveBytes = 10 << 20
+	runScenario(t, retainingConfig, func(c *Cluster) {
+		client, tenant, _ := createTenantWithKey(c)
+		snapshot := mustHoldExactly(client, tenant, 0)
+		appendTokenEntry := func(entry *wire.TokenLogEntry) error {
+			return client.Do(&wire.Request{
+				Operation: wire.Operation_OPERATION_PUT, Key: []byte(keyspace.TokenLogPrefix + "12345678"), Value: wire.Marshal(entry), RequestId: []byte("0123456789abcdef"),
+			}).Err()
+		}
+
+		defer reportFreeSpace(c.Nodes[2], reserveBytes/5, reserveBytes)()
+		client.MustCreateTenant("beside-one-full-node")
+
+		defer reportFreeSpace(c.Nodes[1], reserveBytes/5, reserveBytes)()
+		_, creationErr := client.session.CreateTenant(t.Context(), "refused")
+		_, reservationErr := client.session.ChangeTenantReservation(t.Context(), &wire.TenantReservationRequest{TtlMs: 60_000})
+		limitErr := client.session.ChangeSettings(t.Context(), &wire.ChangeSettingsRequest{
+			Change: &wire.ChangeSettingsRequest_Limit{Limit: &wire.TenantRate{TenantId: uint64(tenant.ID), Rate: 1000}},
+		})
+		for index, err := range []error{creationErr, reservationErr, limitErr, appendTokenEntry(&wire.TokenLogEntry{Creation: &wire.TokenCreation{}})} {
+			require.Equal(c, wire.Code_CODE_DISK_FULL, wire.CodeOf(err), "addition %d", index)
+		}
+		require.Equal(c, wire.Code_CODE_DISK_FULL, client.CreateSnapshot(tenant, time.Minute, 0).Code)
+
+		require.NoError(c, appendTokenEntry(&wire.TokenLogEntry{RevokedId: 1}))
+		mustRelease(client, snapshot)
+		require.True(c, client.DeleteTenant(tenant).IsServed())
+	})
+}
