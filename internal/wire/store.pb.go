@@ -61,10 +61,11 @@ type Heartbeat struct {
 	// With runs: the hash of the token that proves this run's exit, or empty.
 	ExitTokenHash []byte `protobuf:"bytes,21,opt,name=exit_token_hash,json=exitTokenHash,proto3" json:"exit_token_hash,omitempty"`
 	// The fields of health.PeerSample, as the sender measures them.
-	LinkDelay int64 `protobuf:"varint,22,opt,name=link_delay,json=linkDelay,proto3" json:"link_delay,omitempty"`
-	CallDelay int64 `protobuf:"varint,23,opt,name=call_delay,json=callDelay,proto3" json:"call_delay,omitempty"`
-	Delay     int64 `protobuf:"varint,24,opt,name=delay,proto3" json:"delay,omitempty"`
-	Jitter    int64 `protobuf:"varint,27,opt,name=jitter,proto3" json:"jitter,omitempty"`
+	LinkDelay       int64 `protobuf:"varint,22,opt,name=link_delay,json=linkDelay,proto3" json:"link_delay,omitempty"`
+	RecentLinkDelay int64 `protobuf:"varint,28,opt,name=recent_link_delay,json=recentLinkDelay,proto3" json:"recent_link_delay,omitempty"`
+	CallDelay       int64 `protobuf:"varint,23,opt,name=call_delay,json=callDelay,proto3" json:"call_delay,omitempty"`
+	Delay           int64 `protobuf:"varint,24,opt,name=delay,proto3" json:"delay,omitempty"`
+	Jitter          int64 `protobuf:"varint,27,opt,name=jitter,proto3" json:"jitter,omitempty"`
 	// The sender is much slower than its peers.
 	IsDegraded bool `protobuf:"varint,25,opt,name=is_degraded,json=isDegraded,proto3" json:"is_degraded,omitempty"`
 	// The ceiling that the sender would ask for under the longest lease, or 0.
@@ -255,6 +256,13 @@ func (x *Heartbeat) GetExitTokenHash() []byte {
 func (x *Heartbeat) GetLinkDelay() int64 {
 	if x != nil {
 		return x.LinkDelay
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetRecentLinkDelay() int64 {
+	if x != nil {
+		return x.RecentLinkDelay
 	}
 	return 0
 }
@@ -577,12 +585,14 @@ func (x *SnapshotHeader) GetTransactionRecords() []*TransactionRecord {
 
 // SnapshotPart is one call of a transfer. The first has a header; the last returns once the snapshot is durable.
 type SnapshotPart struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	TransferId    uint64                 `protobuf:"fixed64,1,opt,name=transfer_id,json=transferId,proto3" json:"transfer_id,omitempty"`
-	PartIndex     uint64                 `protobuf:"varint,2,opt,name=part_index,json=partIndex,proto3" json:"part_index,omitempty"`
-	Header        *SnapshotHeader        `protobuf:"bytes,3,opt,name=header,proto3" json:"header,omitempty"`
-	Chunk         []byte                 `protobuf:"bytes,4,opt,name=chunk,proto3" json:"chunk,omitempty"`
-	IsLast        bool                   `protobuf:"varint,5,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	TransferId uint64                 `protobuf:"fixed64,1,opt,name=transfer_id,json=transferId,proto3" json:"transfer_id,omitempty"`
+	PartIndex  uint64                 `protobuf:"varint,2,opt,name=part_index,json=partIndex,proto3" json:"part_index,omitempty"`
+	Header     *SnapshotHeader        `protobuf:"bytes,3,opt,name=header,proto3" json:"header,omitempty"`
+	Chunk      []byte                 `protobuf:"bytes,4,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	IsLast     bool                   `protobuf:"varint,5,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
+	// From cluster version 5: the sender has given up the transfer. Such a part has only transfer_id.
+	IsCanceled    bool `protobuf:"varint,6,opt,name=is_canceled,json=isCanceled,proto3" json:"is_canceled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -648,6 +658,13 @@ func (x *SnapshotPart) GetChunk() []byte {
 func (x *SnapshotPart) GetIsLast() bool {
 	if x != nil {
 		return x.IsLast
+	}
+	return false
+}
+
+func (x *SnapshotPart) GetIsCanceled() bool {
+	if x != nil {
+		return x.IsCanceled
 	}
 	return false
 }
@@ -950,7 +967,7 @@ var File_internal_wire_store_proto protoreflect.FileDescriptor
 
 const file_internal_wire_store_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/wire/store.proto\x12\x16driftproof.internal.v1\x1a\x1binternal/wire/restart.proto\x1a\x19internal/wire/shard.proto\"\xa8\a\n" +
+	"\x19internal/wire/store.proto\x12\x16driftproof.internal.v1\x1a\x1binternal/wire/restart.proto\x1a\x19internal/wire/shard.proto\"\xd4\a\n" +
 	"\tHeartbeat\x12\x12\n" +
 	"\x04wall\x18\x01 \x01(\x03R\x04wall\x12\x1c\n" +
 	"\tmonotonic\x18\x02 \x01(\x03R\tmonotonic\x12 \n" +
@@ -978,7 +995,8 @@ const file_internal_wire_store_proto_rawDesc = "" +
 	"\ais_busy\x18\x14 \x01(\bR\x06isBusy\x12&\n" +
 	"\x0fexit_token_hash\x18\x15 \x01(\fR\rexitTokenHash\x12\x1d\n" +
 	"\n" +
-	"link_delay\x18\x16 \x01(\x03R\tlinkDelay\x12\x1d\n" +
+	"link_delay\x18\x16 \x01(\x03R\tlinkDelay\x12*\n" +
+	"\x11recent_link_delay\x18\x1c \x01(\x03R\x0frecentLinkDelay\x12\x1d\n" +
 	"\n" +
 	"call_delay\x18\x17 \x01(\x03R\tcallDelay\x12\x14\n" +
 	"\x05delay\x18\x18 \x01(\x03R\x05delay\x12\x16\n" +
@@ -1019,7 +1037,7 @@ const file_internal_wire_store_proto_rawDesc = "" +
 	"\x11required_shard_id\x18( \x01(\x04R\x0frequiredShardId\x12/\n" +
 	"\x14is_needed_for_quorum\x18) \x01(\bR\x11isNeededForQuorum\x12<\n" +
 	"\blineages\x18< \x01(\v2 .driftproof.internal.v1.LineagesR\blineages\x12Z\n" +
-	"\x13transaction_records\x18= \x03(\v2).driftproof.internal.v1.TransactionRecordR\x12transactionRecords\"\xbd\x01\n" +
+	"\x13transaction_records\x18= \x03(\v2).driftproof.internal.v1.TransactionRecordR\x12transactionRecords\"\xde\x01\n" +
 	"\fSnapshotPart\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x06R\n" +
 	"transferId\x12\x1d\n" +
@@ -1027,7 +1045,9 @@ const file_internal_wire_store_proto_rawDesc = "" +
 	"part_index\x18\x02 \x01(\x04R\tpartIndex\x12>\n" +
 	"\x06header\x18\x03 \x01(\v2&.driftproof.internal.v1.SnapshotHeaderR\x06header\x12\x14\n" +
 	"\x05chunk\x18\x04 \x01(\fR\x05chunk\x12\x17\n" +
-	"\ais_last\x18\x05 \x01(\bR\x06isLast\"s\n" +
+	"\ais_last\x18\x05 \x01(\bR\x06isLast\x12\x1f\n" +
+	"\vis_canceled\x18\x06 \x01(\bR\n" +
+	"isCanceled\"s\n" +
 	"\x0eSnapshotAnswer\x12\x1f\n" +
 	"\vis_deferred\x18\x01 \x01(\bR\n" +
 	"isDeferred\x12!\n" +

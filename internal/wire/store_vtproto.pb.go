@@ -45,6 +45,7 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.Lease = m.Lease
 	r.IsBusy = m.IsBusy
 	r.LinkDelay = m.LinkDelay
+	r.RecentLinkDelay = m.RecentLinkDelay
 	r.CallDelay = m.CallDelay
 	r.Delay = m.Delay
 	r.Jitter = m.Jitter
@@ -203,6 +204,7 @@ func (m *SnapshotPart) CloneVT() *SnapshotPart {
 	r.PartIndex = m.PartIndex
 	r.Header = m.Header.CloneVT()
 	r.IsLast = m.IsLast
+	r.IsCanceled = m.IsCanceled
 	if rhs := m.Chunk; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -325,6 +327,13 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.RecentLinkDelay != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecentLinkDelay))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.Jitter != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Jitter))
@@ -913,6 +922,16 @@ func (m *SnapshotPart) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsCanceled {
+		i--
+		if m.IsCanceled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.IsLast {
 		i--
 		if m.IsLast {
@@ -1212,6 +1231,9 @@ func (m *Heartbeat) SizeVT() (n int) {
 	if m.Jitter != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Jitter))
 	}
+	if m.RecentLinkDelay != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecentLinkDelay))
+	}
 	if m.SyncLatency != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SyncLatency))
 	}
@@ -1380,6 +1402,9 @@ func (m *SnapshotPart) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsLast {
+		n += 2
+	}
+	if m.IsCanceled {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1960,6 +1985,25 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Jitter |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 28:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecentLinkDelay", wireType)
+			}
+			m.RecentLinkDelay = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecentLinkDelay |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3007,6 +3051,26 @@ func (m *SnapshotPart) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsLast = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCanceled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCanceled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3878,6 +3942,25 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Jitter |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 28:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecentLinkDelay", wireType)
+			}
+			m.RecentLinkDelay = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecentLinkDelay |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4922,6 +5005,26 @@ func (m *SnapshotPart) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsLast = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCanceled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCanceled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -12,7 +12,7 @@ A first version extended the waits only while the peer was alive. It passed the 
 
 **Cost.** An idle copy ran at 202, 202 and 180 MiB/s, against 179, 215 and 181 before, on a shared machine.
 If a sender dies or abandons a large transfer and no other follows, its staged files stay for up to 160 s instead of 10. A sender waits as long for a receiver that hangs while its connection works, and a leader for a follower that answers without progress, instead of 30 s.
-Another node's header still replaces a transfer that has had no part for 10 s, so that an abandoned one delays no repair. Nor does it delay readiness any longer than before.
+A sender [now cancels](leader-change-on-a-slow-link-discards-a-copy.md) the transfer that it abandons. An idle one does not delay readiness any longer than before.
 
 **A lead that needed no change.** A leader has no message that cancels a delegated transfer. The follower ends it by itself once it applies the receiver's removal (`TestDelegatedSnapshotEndsWithItsLearner`), or the receiver is dead.
 By reading, one that is cut off from its leader completes that one copy, as a former leader does.

@@ -23,6 +23,8 @@ const (
 	// A window grows by each part that is answered within targetPartDuration, and shrinks by each other one.
 	// Parts thus queue neither on a slow link nor at a slow disk.
 	targetPartDuration = time.Second
+	// cancellationRetryDelay separates the attempts to cancel a transfer.
+	cancellationRetryDelay = time.Second
 )
 
 // computeWindowShare returns the bytes that each of transferCount transfers may have in flight.
@@ -42,10 +44,11 @@ type partCall struct {
 
 // partPipeline sends the parts of one transfer, for one task. After an error it must only be closed.
 type partPipeline struct {
-	store  *Store
-	to     keyspace.NodeID
-	ctx    context.Context
-	cancel context.CancelFunc
+	store      *Store
+	to         keyspace.NodeID
+	transferID uint64
+	ctx        context.Context
+	cancel     context.CancelFunc
 	// calls are in the order of their parts, and inFlightBytes is the size of their frames.
 	calls         []*partCall
 	inFlightBytes int
@@ -59,7 +62,7 @@ type partPipeline struct {
 
 func newPartPipeline(s *Store, to keyspace.NodeID) *partPipeline {
 	ctx, cancel := context.WithCancel(s.ctx)
-	return &partPipeline{store: s, to: to, ctx: ctx, cancel: cancel}
+	return &partPipeline{store: s, to: to, transferID: s.config.Runtime.Uint64(), ctx: ctx, cancel: cancel}
 }
 
 // sendPart waits until part fits in the window, and starts its call. It does not keep part.
@@ -134,3 +137,19 @@ func (p *partPipeline) finishOldestCall() error {
 
 // close cancels the calls in flight.
 func (p *partPipeline) close() { p.cancel() }
+
+// cancelTransfer tells the receiver of a closed pipeline that no part follows, since it defers other senders until then.
+// The call is repeated for as long as the receiver would wait for the parts.
+func (p *partPipeline) cancelTransfer() {
+	s := p.store
+	ctx, cancel := s.config.Runtime.WithTimeout(s.ctx, computeWindowTimeout(p.answeredCount))
+	defer cancel()
+	part := wire.Marshal(&wire.SnapshotPart{TransferId: p.transferID, IsCanceled: true})
+	for {
+		callCtx, cancelCall := s.config.Runtime.WithTimeout(ctx, transferIdleTimeout)
+		_, err := s.config.Network.Call(callCtx, p.to, append(s.newFrame(frameSnapshot, 0), part...))
+		if cancelCall(); err == nil || s.config.Runtime.Sleep(ctx, cancellationRetryDelay) != nil {
+			return
+		}
+	}
+}

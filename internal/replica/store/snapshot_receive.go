@@ -30,10 +30,11 @@ const (
 
 // transfer is a snapshot that is being staged.
 type transfer struct {
-	id     uint64
-	sender snapshotOrigin
-	header *wire.SnapshotHeader
-	staged *mvcc.Import
+	id        uint64
+	sender    snapshotOrigin
+	header    *wire.SnapshotHeader
+	staged    *mvcc.Import
+	startedAt time.Duration
 	// receivedBytes belongs to the owner of staged.
 	receivedBytes, replacedBytes uint64
 	// The receiver's mutex guards the rest. isBusy is set while a task handles a part, and so owns staged.
@@ -118,6 +119,9 @@ func (s *Store) HandleCall(ctx context.Context, from keyspace.NodeID, payload []
 
 func (r *snapshotReceiver) receivePart(from keyspace.NodeID, boot lease.BootID, part *wire.SnapshotPart) (err error) {
 	s := r.store
+	if part.IsCanceled {
+		return r.cancelTransfer(part.TransferId)
+	}
 	if part.Header != nil {
 		s.waitForEngine(s.config.Engine.IsNearWriteStall)
 		sender := snapshotOrigin{node: from, boot: boot, replica: keyspace.ReplicaID(part.Header.FromReplicaId), term: part.Header.Term}
@@ -178,7 +182,7 @@ func (r *snapshotReceiver) beginTransfer(sender snapshotOrigin, id uint64, heade
 		return errSnapshotDeferred
 	}
 	r.abort(func(t *transfer) bool { return t.header.State.Shard.ShardId == descriptor.ShardId })
-	t := &transfer{id: id, sender: sender, header: header, replacedBytes: replacedBytes, isBusy: true}
+	t := &transfer{id: id, sender: sender, header: header, startedAt: s.ReadMonotonic(), replacedBytes: replacedBytes, isBusy: true}
 	if err := r.add(t); err != nil {
 		return err
 	}

@@ -161,12 +161,16 @@ func (d *snapshotSender) completeJob(job *snapshotJob) error {
 	return nil
 }
 
-func (d *snapshotSender) sendSnapshot(job *snapshotJob) error {
+func (d *snapshotSender) sendSnapshot(job *snapshotJob) (err error) {
 	if !d.isUseful(job) {
 		return errSnapshotObsolete
 	}
 	pipeline := newPartPipeline(d.store, job.to.Node())
-	defer pipeline.close()
+	defer func() {
+		if pipeline.close(); err != nil && pipeline.answeredCount > 0 && d.store.config.VersionGate.IsActive(clusterversion.Guarded) {
+			d.store.tasks.Go(pipeline.cancelTransfer)
+		}
+	}()
 	if err := d.exportShard(job, pipeline); err != nil {
 		return err
 	}
@@ -194,7 +198,7 @@ func (d *snapshotSender) exportShard(job *snapshotJob, pipeline *partPipeline) (
 	// The replica learned of every exported commit in its present term or an earlier one.
 	state.MinTerm = max(state.MinTerm, from.GetLoggedTerm())
 	// safeguard: S5-snapshot-carries-holds
-	part := &wire.SnapshotPart{TransferId: s.config.Runtime.Uint64(), Header: &wire.SnapshotHeader{
+	part := &wire.SnapshotPart{TransferId: pipeline.transferID, Header: &wire.SnapshotHeader{
 		State: state, Fences: export.Shard.Fences, Holds: export.Shard.Holds.Encode(), Lineages: export.Shard.Lineages,
 		FromReplicaId: uint64(from.Member.ID()), ToReplicaId: to.ReplicaId,
 	}}

@@ -145,15 +145,26 @@ func (r *snapshotReceiver) abort(matches func(*transfer) bool) {
 	}
 }
 
-// deferToRunningTransfer reports whether another live node is sending the replica that header is for. A change of leader then discards no progress.
+// cancelTransfer ends transfer id, or fails while one of its parts is being handled.
+func (r *snapshotReceiver) cancelTransfer(id uint64) error {
+	hasID := func(t *transfer) bool { return t.id == id }
+	r.abort(hasID)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if slices.ContainsFunc(r.transfers, hasID) {
+		return fmt.Errorf("node %d is still writing a part of the canceled snapshot", r.store.config.Node)
+	}
+	return nil
+}
+
+// deferToRunningTransfer reports whether another node is sending the replica that header is for. A change of leader then discards no progress.
+// A transfer without recent parts counts too: its link may be slow, and a sender that gives up cancels it.
 func (r *snapshotReceiver) deferToRunningTransfer(sender snapshotOrigin, header *wire.SnapshotHeader) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, t := range r.transfers {
 		isSameReplica := t.header.State.Shard.ShardId == header.State.Shard.ShardId && t.header.ToReplicaId == header.ToReplicaId
-		peer := r.store.peers.GetView().GetPeer(t.sender.node)
-		isAdvancing := peer.IsAlive() && peer.Boot == t.sender.boot && (t.isBusy || r.store.ReadMonotonic()-t.usedAt < transferIdleTimeout)
-		if isSameReplica && isAdvancing && t.sender.node != sender.node {
+		if isSameReplica && t.sender.node != sender.node && r.mayContinue(t, header) {
 			if sender.term > max(t.deferred.term, t.sender.term) && sender.term >= max(t.header.State.AppliedTerm, t.header.State.MinTerm) {
 				t.deferred = sender
 			}
@@ -161,6 +172,14 @@ func (r *snapshotReceiver) deferToRunningTransfer(sender snapshotOrigin, header 
 		}
 	}
 	return false
+}
+
+// mayContinue reports whether the sender of t may still complete it. A full link delays heartbeats too, so a silent sender
+// gets as long as t has run, up to transferIdleTimeout, unless the commits of the shard wait for the replacement with header.
+func (r *snapshotReceiver) mayContinue(t *transfer, header *wire.SnapshotHeader) bool {
+	peer := r.store.peers.GetView().GetPeer(t.sender.node)
+	isBrieflySilent := r.store.ReadMonotonic()-peer.HeartbeatAt < min(peer.HeartbeatAt-t.startedAt, transferIdleTimeout)
+	return peer.Boot == t.sender.boot && (peer.IsAlive() || (isBrieflySilent && !header.IsNeededForQuorum))
 }
 
 // listLeaders returns the senders that wait for t as leaders, the newest last.
