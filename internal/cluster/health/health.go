@@ -17,8 +17,6 @@ const (
 	// margin is about what a leadership transfer costs the requests that meet it, so a smaller gain is not worth one.
 	delayFactor = 2
 	delayMargin = 5 * time.Millisecond
-	// Stalls degrade a node only if they take jitterFactor times as long as its peers' do. Chance rarely gives equal nodes such a ratio.
-	jitterFactor = 4
 	// successorCount is the number of a shard's other voters.
 	successorCount = 2
 	// wakeupsPerExchange is about how often a sync or a round trip needs a thread to be scheduled.
@@ -76,6 +74,8 @@ type Sample struct {
 type PeerSample struct {
 	// Link is the round trip, and Call how long the peer's calls on behalf of clients wait for this node before they fail.
 	Link, Call time.Duration
+	// RecentLink is the Meter.GetRecentDelay of the round trip.
+	RecentLink time.Duration
 	// Delay and Jitter are from the peer's own Status.
 	Delay, Jitter time.Duration
 	// Node identifies the peer. SharedLoad is proportional to the recent requests of this node for shards that the peer could lead instead.
@@ -87,7 +87,7 @@ type PeerSample struct {
 type Status struct {
 	// Delay does not fall while the node is degraded. PeerDelay is what it is compared with.
 	Delay, PeerDelay time.Duration
-	// Jitter is the Variation.UsualJitter of the node's syncs and timers.
+	// Jitter is the Variation.UsualJitter of the node's syncs, timers and links.
 	Jitter time.Duration
 	// Cause is empty unless the node is degraded.
 	Cause Cause
@@ -111,15 +111,18 @@ type Monitor struct {
 	nextTransferAt time.Duration
 	// slowPeerCount is the number of peers that were about as slow as status.Delay at slowAt.
 	slowPeerCount int
+	// links measures the round trip that most links have at one time, and so leaves out the stalls of the peers.
+	links Meter
 }
 
 // Update returns the status at now, on the monotonic clock.
 func (m *Monitor) Update(sample Sample, now time.Duration) Status {
 	current := sample.computeStatus()
+	variation := sample.combineVariations(m.measureLinks(sample, now))
 	isSlower := func(delay time.Duration) bool {
 		return len(sample.Peers) > 0 && sample.exceedsPeerDelay(delay, current.PeerDelay)
 	}
-	if !isSlower(current.Delay) || (!m.status.IsDegraded() && sample.isExplainedByJitter(current)) {
+	if !isSlower(current.Delay) || (!m.status.IsDegraded() && sample.isExplainedByJitter(current, variation)) {
 		m.normalAt = now
 	}
 	switch {
@@ -140,7 +143,7 @@ func (m *Monitor) Update(sample Sample, now time.Duration) Status {
 		m.status = Status{Delay: current.Delay + sample.Queue}
 	}
 	m.status.PeerDelay, m.status.DegradationCount = current.PeerDelay, m.degradationCount
-	m.status.Jitter = sample.SyncVariation.UsualJitter + sample.SchedulingVariation.UsualJitter
+	m.status.Jitter = variation.UsualJitter
 	// A node that has become fast by its earlier transfers keeps the rest, which could saturate its successors.
 	latestDelay := current.Delay - sample.SyncVariation.Decrease - wakeupsPerExchange*sample.SchedulingVariation.Decrease
 	if !m.status.IsDegraded() {
@@ -164,17 +167,6 @@ func (s Sample) exceedsPeerDelay(delay, peerDelay time.Duration) bool {
 		peerDelay += controllerDelay
 	}
 	return IsMuchSlower(delay, peerDelay+wakeupsPerExchange*s.OwnWork)
-}
-
-// isExplainedByJitter reports whether the delay of current is from stalls of the disk or the process, of which the peers have about as many.
-// Three stalls within a meter's period set its delay, so a comparison of delays alone would let chance select a node.
-func (s Sample) isExplainedByJitter(current Status) bool {
-	// The lower median is the better of two peers, so the stalls of one peer explain nothing.
-	peerJitter := s.computeReference((len(s.Peers)-1)/2, func(peer PeerSample) time.Duration { return peer.Jitter })
-	// The stalls that do not yet set a delay are left out, because a ratio of small counts says little.
-	jitter := max(s.SyncVariation.Jitter+s.SchedulingVariation.Jitter-(s.Sync+s.Scheduling)*(recurrenceCount-1)/windowCount, 0)
-	return (current.Cause == CauseDisk || current.Cause == CauseProcess) && jitter < jitterFactor*peerJitter &&
-		!s.exceedsPeerDelay(s.SyncVariation.Sustained+wakeupsPerExchange*s.SchedulingVariation.Sustained, current.PeerDelay)
 }
 
 // computeReference returns the peers' value with index rank, or that of the best successor of the node's busiest shards if that is higher.
@@ -203,6 +195,15 @@ func (s Sample) getRankedValue(rank int, getValue func(PeerSample) time.Duration
 	return values[rank]
 }
 
+func (s Sample) getLowerMedian(getValue func(PeerSample) time.Duration) time.Duration {
+	return s.getRankedValue((len(s.Peers)-1)/2, getValue)
+}
+
+// computeCallDelay returns the second highest PeerSample.Call.
+func (s Sample) computeCallDelay() time.Duration {
+	return s.getRankedValue(len(s.Peers)-2, func(peer PeerSample) time.Duration { return peer.Call })
+}
+
 // countSlowPeers returns the number of peers that are not much faster than delay.
 func (s Sample) countSlowPeers(delay time.Duration) (count int) {
 	for _, peer := range s.Peers {
@@ -216,8 +217,7 @@ func (s Sample) countSlowPeers(delay time.Duration) (count int) {
 // computeStatus returns the node's delay with its largest part. One slow link, or one peer whose calls fail, may be
 // that peer's fault, so most links or two peers must agree.
 func (s Sample) computeStatus() Status {
-	link := s.getRankedValue((len(s.Peers)-1)/2, func(peer PeerSample) time.Duration { return peer.Link })
-	call := s.getRankedValue(len(s.Peers)-2, func(peer PeerSample) time.Duration { return peer.Call })
+	link, call := s.getLowerMedian(func(peer PeerSample) time.Duration { return peer.Link }), s.computeCallDelay()
 	// A round trip includes the scheduling of both ends.
 	status := Status{
 		Delay:     s.Sync + s.Loss + max(link, s.Scheduling, call),

@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/driftproof/driftproof/internal/testing/knownissue"
 )
 
 func TestStartOfEqualStallsRarelyDegradesANode(t *testing.T) {
@@ -28,5 +26,5 @@ func TestStartOfEqualStallsRarelyDegradesANode(t *testing.T) {
 		}
 	}
 	t.Logf("%d degradations in %d runs", degradationCount, runCount)
-	require.Less(knownissue.ExpectFailure(t), degradationCount, uint64(runCount/3))
+	require.Less(t, degradationCount, uint64(runCount/3))
 }

@@ -111,3 +111,40 @@ func TestStallsOfOnePeerDoNotHideANodeWithMoreStalls(t *testing.T) {
 		}
 	}
 }
+
+// Each peer has the jitter of one stall in a meter's period.
+func TestSlowLinksDegradeANodeBesideJitter(t *testing.T) {
+	const stall = 200 * millisecond
+	for name, scenario := range map[string]struct {
+		timeout      time.Duration
+		getRoundTrip func(elapsed time.Duration) time.Duration
+	}{
+		"every round trip is slow": {2500 * millisecond, func(time.Duration) time.Duration { return 25 * millisecond }},
+		"a stall a second":         {8 * time.Second, stallEverySecond},
+	} {
+		var link Meter
+		var monitor Monitor
+		var status Status
+		const faultAt = time.Minute
+		for now := jitterStep; now < faultAt+scenario.timeout; now += jitterStep {
+			roundTrip := millisecond
+			if now >= faultAt {
+				roundTrip += scenario.getRoundTrip(now)
+			}
+			link.Observe(roundTrip, now)
+			peer := PeerSample{Link: link.GetDelay(now), RecentLink: link.GetRecentDelay(now), Delay: millisecond, Jitter: stall / 3 / windowCount}
+			status = monitor.Update(Sample{Peers: []PeerSample{peer, peer}}, now)
+		}
+		require.Equal(t, CauseNetwork, status.Cause, name)
+	}
+}
+
+// Otherwise a node with rare pauses would raise the jitter of both its peers, and hide a slow one.
+func TestStallsOfOneLinkAreNoJitterOfTheNode(t *testing.T) {
+	var monitor Monitor
+	for now := jitterStep; now < time.Minute; now += jitterStep {
+		peers := []PeerSample{{}, {}}
+		peers[now/time.Second%2].RecentLink = stallEverySecond(now)
+		require.Zero(t, monitor.Update(Sample{Peers: peers}, now).Jitter)
+	}
+}

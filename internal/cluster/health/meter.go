@@ -12,7 +12,7 @@ const (
 	// recurrenceCount windows must show a delay before it counts. One stall can touch two.
 	recurrenceCount = 3
 	// The average in Variation.UsualJitter rises over jitterRisePeriod. It falls over jitterDecayPeriod, which spans the gaps between rare stalls.
-	jitterRisePeriod  = 30 * time.Second
+	jitterRisePeriod  = 20 * time.Second
 	jitterDecayPeriod = time.Minute
 )
 
@@ -54,6 +54,13 @@ func (m *Meter) GetDelay(now time.Duration) time.Duration {
 	return m.delay
 }
 
+// GetRecentDelay returns the mean of the last window, or what the present one has reached so far if that is more.
+// Meters whose windows end at different times thus show one stall together.
+func (m *Meter) GetRecentDelay(now time.Duration) time.Duration {
+	m.advance(now)
+	return max(m.means[(m.windowNumber+windowCount-1)%windowCount], time.Duration(m.weightedSum/max(m.weight, float64(windowDuration))))
+}
+
 // GetVariation returns the variation of the windows at now.
 func (m *Meter) GetVariation(now time.Duration) Variation {
 	m.advance(now)
@@ -82,15 +89,20 @@ func (m *Meter) updateVariation(number int64, baseDelay time.Duration) {
 	for _, mean := range m.means {
 		jitter += max(mean-baseDelay, 0) / windowCount
 	}
-	sustained := time.Duration(math.MaxInt64)
-	for age := range int64(recurrenceCount) {
-		sustained = min(sustained, m.means[(number-1-age+windowCount)%windowCount])
-	}
 	period := jitterDecayPeriod
 	if jitter > m.averageJitter {
 		period = jitterRisePeriod
 	}
 	weight := min(1, float64(number-m.windowNumber)*float64(windowDuration)/float64(period))
 	m.averageJitter += time.Duration(weight * float64(jitter-m.averageJitter))
-	m.variation = Variation{Sustained: sustained, Decrease: max(m.delay-m.means[(number-1)%windowCount], 0), Jitter: jitter, UsualJitter: max(jitter, m.averageJitter)}
+	m.variation = Variation{Sustained: m.findLowestMean(number, recurrenceCount), Decrease: max(m.delay-m.means[(number-1)%windowCount], 0), Jitter: jitter, UsualJitter: max(jitter, m.averageJitter)}
+}
+
+// findLowestMean returns the lowest of the count windows before the one with number.
+func (m *Meter) findLowestMean(number, count int64) time.Duration {
+	lowest := time.Duration(math.MaxInt64)
+	for age := range count {
+		lowest = min(lowest, m.means[(number-1-age+windowCount)%windowCount])
+	}
+	return lowest
 }
