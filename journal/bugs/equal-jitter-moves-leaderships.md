@@ -22,4 +22,23 @@ Rejected on paper: the peers' recent maximum, because one stall of a peer would 
 **Tests.** `TestEqualJitterOnAllNodesMovesFewLeaderships`, `TestEqualRatesOfStallsRarelyDegradeANode` and `TestSlowNodeIsDegradedBesideJitter`.
 
 **Cost.** Beside peers that have just stalled too, a node that stalls once a second is degraded within 8 s instead of 3.5 s. Heartbeats have one more field, which earlier nodes ignore. Beside those, a node compares as before.
-Equal random stalls of the network are not compared in this way, and moved 108 leaderships about 850 times in two minutes. That is open: `TestEqualNetworkJitterMovesFewLeaderships`.
+
+## Stalls of the network
+
+Equal random stalls of the network were not compared at first, and moved 108 leaderships about 850 times in two minutes.
+
+**Fix.** A node's jitter includes its links, and the comparison applies to every cause. A round trip has the stalls of both ends, so a stall counts as the node's only while most of its links show it together.
+Heartbeats carry each end's recent round trip for that, because only the receiver sees a stall in one direction. Losses and failed calls count as continuous delays.
+
+| Design | Moves of 12 leaderships in 90 s over 12 seeds: three nodes; six |
+| --- | --- |
+| Before | 54 to 101; 60 to 99 |
+| A delay of the links is continuous after three windows, as one of the disk is | 0 to 40; 0 to 16. Two close stalls fill them |
+| **After five windows** | 0; 0 to 9 |
+
+Rejected on paper: the median of each link's own jitter. With three nodes, the pauses of one would count as jitter of both others, and hide a slow one.
+
+**Tests.** `TestEqualNetworkJitterMovesFewLeaderships`, `TestSlowLinksDegradeANodeBesideJitter` and `TestStallsOfOneLinkAreNoJitterOfTheNode`.
+
+**Cost.** Heartbeats have one more field. A node whose network stalls once a second is degraded at the same moment as before beside quiet peers, in 16 simulated runs.
+Beside peers with rare stalls or pauses, the mean of 32 runs rose from 2.7 to 4.2 s, and the longest from 5.2 to 13.4 s.

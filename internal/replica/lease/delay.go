@@ -33,6 +33,7 @@ func (t *Table) SamplePeers(now hlc.Reading) (samples []health.PeerSample) {
 	for _, peer := range t.peers {
 		if sample, link := peer.delays.reported, peer.delays.link.GetDelay(now.Monotonic); peer.IsAlive() && min(link, sample.Link) > 0 {
 			sample.Node, sample.Link = uint64(peer.Node), max(sample.Link, link)
+			sample.RecentLink = max(sample.RecentLink, peer.delays.link.GetRecentDelay(now.Monotonic))
 			samples = append(samples, sample)
 		}
 	}

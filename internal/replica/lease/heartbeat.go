@@ -108,6 +108,7 @@ func (t *Table) MakeHeartbeat(node keyspace.NodeID, now hlc.Reading) *wire.Heart
 	isFirstAnswer := peer.HeartbeatAt >= peer.sendTimes.heartbeatAt
 	peer.sendTimes.frameAt, peer.sendTimes.heartbeatAt, peer.sendTimes.isBusy = now.Monotonic, now.Monotonic, heartbeat.IsBusy
 	heartbeat.LinkDelay, heartbeat.CallDelay = int64(peer.delays.link.GetDelay(now.Monotonic)), int64(peer.delays.call.GetDelay(now.Monotonic))
+	heartbeat.RecentLinkDelay = int64(peer.delays.link.GetRecentDelay(now.Monotonic))
 	window := ceilingWindow
 	if heartbeat.IsBusy {
 		window = getCeilingWindow(peer.heldLease)
@@ -170,7 +171,7 @@ func (t *Table) ReceiveHeartbeat(node keyspace.NodeID, boot BootID, heartbeat *w
 	peer.IsDegraded, peer.receiveGaps.isBusy = heartbeat.IsDegraded, heartbeat.IsBusy
 	peer.delays.reported = health.PeerSample{
 		Link: time.Duration(heartbeat.LinkDelay), Call: time.Duration(heartbeat.CallDelay), Delay: time.Duration(heartbeat.Delay),
-		Jitter: time.Duration(heartbeat.Jitter),
+		RecentLink: time.Duration(heartbeat.RecentLinkDelay), Jitter: time.Duration(heartbeat.Jitter),
 	}
 	if len(heartbeat.ExitTokenHash) > 0 {
 		peer.exitTokenHash = heartbeat.ExitTokenHash

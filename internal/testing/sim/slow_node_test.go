@@ -12,7 +12,6 @@ import (
 	"github.com/driftproof/driftproof/internal/cluster/health"
 	"github.com/driftproof/driftproof/internal/kvclient"
 	"github.com/driftproof/driftproof/internal/replica/lease"
-	"github.com/driftproof/driftproof/internal/testing/knownissue"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -258,7 +257,7 @@ func TestEqualNetworkJitterMovesFewLeaderships(t *testing.T) {
 		c.Sleep(stallDuration)
 		c.visitCrossingLinks([]*Node{node}, func(out, _ *Link) { out.Delay = 0 })
 	}
-	runEqualStalls(t, delayMessages, func(_ *Cluster, transferCount uint64) {
-		require.Less(knownissue.ExpectFailure(t), transferCount, uint64(jitterShardCount), "no node is slower than another")
+	runEqualStalls(t, delayMessages, func(c *Cluster, transferCount uint64) {
+		require.Less(c, transferCount, uint64(jitterShardCount), "no node is slower than another")
 	})
 }
