@@ -61,6 +61,9 @@ func convertToken(token *wire.Token) TokenInfo {
 // It fails with [ErrLimitExceeded] if the tenant, or a role without a tenant, has 1,000 tokens that are neither revoked nor expired.
 func (c *Client) CreateToken(ctx context.Context, spec TokenSpec) (secret string, info TokenInfo, err error) {
 	secret, creation, err := clientauth.NewCreation(string(spec.Role), spec.Tenant, uint64(spec.TenantID), spec.Description, spec.TTL)
+	if err == nil {
+		err = clientauth.SetAfterSequence(ctx, creation, c.listTokenPage)
+	}
 	if err != nil {
 		return "", info, err
 	}
@@ -94,7 +97,7 @@ func convertUnconfirmedNode(node *wire.Node) UnconfirmedNode {
 }
 
 // RevokeTokenAndConfirm revokes a token, and waits at most 4 seconds for the nodes to confirm that.
-// An unconfirmed node is not an error. A repeat succeeds, and asks the nodes again.
+// An unconfirmed node is not an error. A repeat succeeds, and asks the nodes again. A late repeat may return only the token's ID.
 func (c *Client) RevokeTokenAndConfirm(ctx context.Context, id uint64) (Revocation, error) {
 	response, err := c.changeToken(ctx, &wire.TokenRequest{Operation: &wire.TokenRequest_RevokeId{RevokeId: id}})
 	if err != nil {
@@ -119,7 +122,7 @@ const tokenPageLength = 10_000
 func (c *Client) ListTokens(ctx context.Context) ([]TokenInfo, error) {
 	tokens := []TokenInfo{}
 	for page := (&wire.ListTokensRequest{Limit: tokenPageLength}); ; page.AfterId = tokens[len(tokens)-1].ID {
-		response, err := c.sendTokenRequest(ctx, &wire.TokenRequest{Operation: &wire.TokenRequest_List{List: page}})
+		response, err := c.listTokenPage(ctx, page)
 		if err != nil {
 			return nil, err
 		}
@@ -128,6 +131,10 @@ func (c *Client) ListTokens(ctx context.Context) ([]TokenInfo, error) {
 			return tokens, nil
 		}
 	}
+}
+
+func (c *Client) listTokenPage(ctx context.Context, page *wire.ListTokensRequest) (*wire.TokenResponse, error) {
+	return c.sendTokenRequest(ctx, &wire.TokenRequest{Operation: &wire.TokenRequest_List{List: page}})
 }
 
 // changeToken returns a response with exactly one token.

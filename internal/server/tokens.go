@@ -45,6 +45,9 @@ func (c *Config) createToken(ctx context.Context, request *pb.CreateTokenRequest
 		return apijson.Token{}, err
 	}
 	secret, creation, err := clientauth.NewCreation(request.Role, request.Tenant, request.TenantId, request.Description, ttl)
+	if err == nil {
+		err = clientauth.SetAfterSequence(ctx, creation, c.Authenticator.ListTokens)
+	}
 	if err != nil {
 		return apijson.Token{}, err
 	}

@@ -182,7 +182,9 @@ type TokenCreation struct {
 	// Without id and created_at. In a request, the tenant has a name and optionally an ID.
 	Token *Token `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
 	// Only in the log, from cluster version 5: the token's ID includes a part of hash.
-	HasCheckedId  bool `protobuf:"varint,3,opt,name=has_checked_id,json=hasCheckedId,proto3" json:"has_checked_id,omitempty"`
+	HasCheckedId bool `protobuf:"varint,3,opt,name=has_checked_id,json=hasCheckedId,proto3" json:"has_checked_id,omitempty"`
+	// A TokenResponse.entry_count from before the first attempt of this creation. Without it, the creation stays in the catalog permanently.
+	AfterSequence *uint64 `protobuf:"varint,4,opt,name=after_sequence,json=afterSequence,proto3,oneof" json:"after_sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -236,6 +238,13 @@ func (x *TokenCreation) GetHasCheckedId() bool {
 		return x.HasCheckedId
 	}
 	return false
+}
+
+func (x *TokenCreation) GetAfterSequence() uint64 {
+	if x != nil && x.AfterSequence != nil {
+		return *x.AfterSequence
+	}
+	return 0
 }
 
 // TokenLogEntry has either creation or revoked_id.
@@ -301,6 +310,69 @@ func (x *TokenLogEntry) GetRevokedId() uint64 {
 	return 0
 }
 
+// TokenCheckpoint stands for the entries that the catalog has deleted from the log. It needs cluster version 5.
+type TokenCheckpoint struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// No deleted entry follows this sequence number.
+	Sequence uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// A big-endian bit set of the tokens that were revoked up to that entry, and the last entry that revoked one.
+	RevokedIds     []byte `protobuf:"bytes,2,opt,name=revoked_ids,json=revokedIds,proto3" json:"revoked_ids,omitempty"`
+	LastRevocation uint64 `protobuf:"varint,3,opt,name=last_revocation,json=lastRevocation,proto3" json:"last_revocation,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *TokenCheckpoint) Reset() {
+	*x = TokenCheckpoint{}
+	mi := &file_internal_wire_token_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TokenCheckpoint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TokenCheckpoint) ProtoMessage() {}
+
+func (x *TokenCheckpoint) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_token_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TokenCheckpoint.ProtoReflect.Descriptor instead.
+func (*TokenCheckpoint) Descriptor() ([]byte, []int) {
+	return file_internal_wire_token_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *TokenCheckpoint) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *TokenCheckpoint) GetRevokedIds() []byte {
+	if x != nil {
+		return x.RevokedIds
+	}
+	return nil
+}
+
+func (x *TokenCheckpoint) GetLastRevocation() uint64 {
+	if x != nil {
+		return x.LastRevocation
+	}
+	return 0
+}
+
 type ListTokensRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The last ID of the previous page.
@@ -313,7 +385,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_internal_wire_token_proto_msgTypes[3]
+	mi := &file_internal_wire_token_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -325,7 +397,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_token_proto_msgTypes[3]
+	mi := &file_internal_wire_token_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -338,7 +410,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_token_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_token_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ListTokensRequest) GetAfterId() uint64 {
@@ -371,7 +443,7 @@ type TokenRequest struct {
 
 func (x *TokenRequest) Reset() {
 	*x = TokenRequest{}
-	mi := &file_internal_wire_token_proto_msgTypes[4]
+	mi := &file_internal_wire_token_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -383,7 +455,7 @@ func (x *TokenRequest) String() string {
 func (*TokenRequest) ProtoMessage() {}
 
 func (x *TokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_token_proto_msgTypes[4]
+	mi := &file_internal_wire_token_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -396,7 +468,7 @@ func (x *TokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenRequest.ProtoReflect.Descriptor instead.
 func (*TokenRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_token_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_token_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TokenRequest) GetOperation() isTokenRequest_Operation {
@@ -457,7 +529,7 @@ type TokenRequest_RevokeId struct {
 }
 
 type TokenRequest_List struct {
-	// -> the tokens that are neither revoked nor expired, in ID order; has_more.
+	// -> the tokens that are neither revoked nor expired, in ID order; has_more, entry_count.
 	List *ListTokensRequest `protobuf:"bytes,3,opt,name=list,proto3,oneof"`
 }
 
@@ -480,13 +552,15 @@ type TokenResponse struct {
 	// The nodes that may still accept the revoked token, in ID order, with only id and address.
 	UnconfirmedNodes []*Node `protobuf:"bytes,2,rep,name=unconfirmed_nodes,json=unconfirmedNodes,proto3" json:"unconfirmed_nodes,omitempty"`
 	HasMore          bool    `protobuf:"varint,3,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The length of the log, with its deleted entries. From cluster version 5.
+	EntryCount    *uint64 `protobuf:"varint,4,opt,name=entry_count,json=entryCount,proto3,oneof" json:"entry_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TokenResponse) Reset() {
 	*x = TokenResponse{}
-	mi := &file_internal_wire_token_proto_msgTypes[5]
+	mi := &file_internal_wire_token_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -498,7 +572,7 @@ func (x *TokenResponse) String() string {
 func (*TokenResponse) ProtoMessage() {}
 
 func (x *TokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_token_proto_msgTypes[5]
+	mi := &file_internal_wire_token_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -511,7 +585,7 @@ func (x *TokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenResponse.ProtoReflect.Descriptor instead.
 func (*TokenResponse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_token_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_token_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TokenResponse) GetTokens() []*Token {
@@ -535,6 +609,13 @@ func (x *TokenResponse) GetHasMore() bool {
 	return false
 }
 
+func (x *TokenResponse) GetEntryCount() uint64 {
+	if x != nil && x.EntryCount != nil {
+		return *x.EntryCount
+	}
+	return 0
+}
+
 // TokenLogGaps accompanies entries among which those of revoked tokens are missing. It needs cluster version 3.
 type TokenLogGaps struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -549,7 +630,7 @@ type TokenLogGaps struct {
 
 func (x *TokenLogGaps) Reset() {
 	*x = TokenLogGaps{}
-	mi := &file_internal_wire_token_proto_msgTypes[6]
+	mi := &file_internal_wire_token_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -561,7 +642,7 @@ func (x *TokenLogGaps) String() string {
 func (*TokenLogGaps) ProtoMessage() {}
 
 func (x *TokenLogGaps) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_token_proto_msgTypes[6]
+	mi := &file_internal_wire_token_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -574,7 +655,7 @@ func (x *TokenLogGaps) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenLogGaps.ProtoReflect.Descriptor instead.
 func (*TokenLogGaps) Descriptor() ([]byte, []int) {
-	return file_internal_wire_token_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_token_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TokenLogGaps) GetAfterSequence() uint64 {
@@ -616,7 +697,7 @@ type TokenSyncRequest struct {
 
 func (x *TokenSyncRequest) Reset() {
 	*x = TokenSyncRequest{}
-	mi := &file_internal_wire_token_proto_msgTypes[7]
+	mi := &file_internal_wire_token_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -628,7 +709,7 @@ func (x *TokenSyncRequest) String() string {
 func (*TokenSyncRequest) ProtoMessage() {}
 
 func (x *TokenSyncRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_token_proto_msgTypes[7]
+	mi := &file_internal_wire_token_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -641,7 +722,7 @@ func (x *TokenSyncRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenSyncRequest.ProtoReflect.Descriptor instead.
 func (*TokenSyncRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_token_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_token_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TokenSyncRequest) GetEntryCount() uint64 {
@@ -700,7 +781,7 @@ type TokenSyncResponse struct {
 
 func (x *TokenSyncResponse) Reset() {
 	*x = TokenSyncResponse{}
-	mi := &file_internal_wire_token_proto_msgTypes[8]
+	mi := &file_internal_wire_token_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -712,7 +793,7 @@ func (x *TokenSyncResponse) String() string {
 func (*TokenSyncResponse) ProtoMessage() {}
 
 func (x *TokenSyncResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_token_proto_msgTypes[8]
+	mi := &file_internal_wire_token_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -725,7 +806,7 @@ func (x *TokenSyncResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenSyncResponse.ProtoReflect.Descriptor instead.
 func (*TokenSyncResponse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_token_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_token_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TokenSyncResponse) GetEntryCount() uint64 {
@@ -789,16 +870,23 @@ const file_internal_wire_token_proto_rawDesc = "" +
 	"\vdescription\x18\x04 \x01(\tR\vdescription\x12\x1d\n" +
 	"\n" +
 	"created_at\x18\x05 \x01(\x06R\tcreatedAt\x12\x15\n" +
-	"\x06ttl_ms\x18\x06 \x01(\x03R\x05ttlMs\"~\n" +
+	"\x06ttl_ms\x18\x06 \x01(\x03R\x05ttlMs\"\xbd\x01\n" +
 	"\rTokenCreation\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x123\n" +
 	"\x05token\x18\x02 \x01(\v2\x1d.driftproof.internal.v1.TokenR\x05token\x12$\n" +
-	"\x0ehas_checked_id\x18\x03 \x01(\bR\fhasCheckedId\"\x98\x01\n" +
+	"\x0ehas_checked_id\x18\x03 \x01(\bR\fhasCheckedId\x12*\n" +
+	"\x0eafter_sequence\x18\x04 \x01(\x04H\x00R\rafterSequence\x88\x01\x01B\x11\n" +
+	"\x0f_after_sequence\"\x98\x01\n" +
 	"\rTokenLogEntry\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12A\n" +
 	"\bcreation\x18\x02 \x01(\v2%.driftproof.internal.v1.TokenCreationR\bcreation\x12\x1d\n" +
 	"\n" +
-	"revoked_id\x18\x03 \x01(\x04R\trevokedId\"D\n" +
+	"revoked_id\x18\x03 \x01(\x04R\trevokedId\"w\n" +
+	"\x0fTokenCheckpoint\x12\x1a\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1f\n" +
+	"\vrevoked_ids\x18\x02 \x01(\fR\n" +
+	"revokedIds\x12'\n" +
+	"\x0flast_revocation\x18\x03 \x01(\x04R\x0elastRevocation\"D\n" +
 	"\x11ListTokensRequest\x12\x19\n" +
 	"\bafter_id\x18\x01 \x01(\x04R\aafterId\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"\x8e\x02\n" +
@@ -807,11 +895,14 @@ const file_internal_wire_token_proto_rawDesc = "" +
 	"\trevoke_id\x18\x02 \x01(\x04H\x00R\brevokeId\x12?\n" +
 	"\x04list\x18\x03 \x01(\v2).driftproof.internal.v1.ListTokensRequestH\x00R\x04list\x12P\n" +
 	"\x0fcreate_expiring\x18\x04 \x01(\v2%.driftproof.internal.v1.TokenCreationH\x00R\x0ecreateExpiringB\v\n" +
-	"\toperation\"\xac\x01\n" +
+	"\toperation\"\xe2\x01\n" +
 	"\rTokenResponse\x125\n" +
 	"\x06tokens\x18\x01 \x03(\v2\x1d.driftproof.internal.v1.TokenR\x06tokens\x12I\n" +
 	"\x11unconfirmed_nodes\x18\x02 \x03(\v2\x1c.driftproof.internal.v1.NodeR\x10unconfirmedNodes\x12\x19\n" +
-	"\bhas_more\x18\x03 \x01(\bR\ahasMore\"\x7f\n" +
+	"\bhas_more\x18\x03 \x01(\bR\ahasMore\x12$\n" +
+	"\ventry_count\x18\x04 \x01(\x04H\x00R\n" +
+	"entryCount\x88\x01\x01B\x0e\n" +
+	"\f_entry_count\"\x7f\n" +
 	"\fTokenLogGaps\x12%\n" +
 	"\x0eafter_sequence\x18\x01 \x01(\x04R\rafterSequence\x12\x1f\n" +
 	"\vrevoked_ids\x18\x02 \x01(\fR\n" +
@@ -857,37 +948,38 @@ func file_internal_wire_token_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_token_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_token_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_wire_token_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_wire_token_proto_goTypes = []any{
 	(TokenRole)(0),            // 0: driftproof.internal.v1.TokenRole
 	(*Token)(nil),             // 1: driftproof.internal.v1.Token
 	(*TokenCreation)(nil),     // 2: driftproof.internal.v1.TokenCreation
 	(*TokenLogEntry)(nil),     // 3: driftproof.internal.v1.TokenLogEntry
-	(*ListTokensRequest)(nil), // 4: driftproof.internal.v1.ListTokensRequest
-	(*TokenRequest)(nil),      // 5: driftproof.internal.v1.TokenRequest
-	(*TokenResponse)(nil),     // 6: driftproof.internal.v1.TokenResponse
-	(*TokenLogGaps)(nil),      // 7: driftproof.internal.v1.TokenLogGaps
-	(*TokenSyncRequest)(nil),  // 8: driftproof.internal.v1.TokenSyncRequest
-	(*TokenSyncResponse)(nil), // 9: driftproof.internal.v1.TokenSyncResponse
-	(*Tenant)(nil),            // 10: driftproof.internal.v1.Tenant
-	(*Node)(nil),              // 11: driftproof.internal.v1.Node
-	(*Item)(nil),              // 12: driftproof.internal.v1.Item
+	(*TokenCheckpoint)(nil),   // 4: driftproof.internal.v1.TokenCheckpoint
+	(*ListTokensRequest)(nil), // 5: driftproof.internal.v1.ListTokensRequest
+	(*TokenRequest)(nil),      // 6: driftproof.internal.v1.TokenRequest
+	(*TokenResponse)(nil),     // 7: driftproof.internal.v1.TokenResponse
+	(*TokenLogGaps)(nil),      // 8: driftproof.internal.v1.TokenLogGaps
+	(*TokenSyncRequest)(nil),  // 9: driftproof.internal.v1.TokenSyncRequest
+	(*TokenSyncResponse)(nil), // 10: driftproof.internal.v1.TokenSyncResponse
+	(*Tenant)(nil),            // 11: driftproof.internal.v1.Tenant
+	(*Node)(nil),              // 12: driftproof.internal.v1.Node
+	(*Item)(nil),              // 13: driftproof.internal.v1.Item
 }
 var file_internal_wire_token_proto_depIdxs = []int32{
 	0,  // 0: driftproof.internal.v1.Token.role:type_name -> driftproof.internal.v1.TokenRole
-	10, // 1: driftproof.internal.v1.Token.tenant:type_name -> driftproof.internal.v1.Tenant
+	11, // 1: driftproof.internal.v1.Token.tenant:type_name -> driftproof.internal.v1.Tenant
 	1,  // 2: driftproof.internal.v1.TokenCreation.token:type_name -> driftproof.internal.v1.Token
 	2,  // 3: driftproof.internal.v1.TokenLogEntry.creation:type_name -> driftproof.internal.v1.TokenCreation
 	2,  // 4: driftproof.internal.v1.TokenRequest.create:type_name -> driftproof.internal.v1.TokenCreation
-	4,  // 5: driftproof.internal.v1.TokenRequest.list:type_name -> driftproof.internal.v1.ListTokensRequest
+	5,  // 5: driftproof.internal.v1.TokenRequest.list:type_name -> driftproof.internal.v1.ListTokensRequest
 	2,  // 6: driftproof.internal.v1.TokenRequest.create_expiring:type_name -> driftproof.internal.v1.TokenCreation
 	1,  // 7: driftproof.internal.v1.TokenResponse.tokens:type_name -> driftproof.internal.v1.Token
-	11, // 8: driftproof.internal.v1.TokenResponse.unconfirmed_nodes:type_name -> driftproof.internal.v1.Node
-	12, // 9: driftproof.internal.v1.TokenSyncRequest.entries:type_name -> driftproof.internal.v1.Item
-	11, // 10: driftproof.internal.v1.TokenSyncRequest.forward_to:type_name -> driftproof.internal.v1.Node
-	7,  // 11: driftproof.internal.v1.TokenSyncRequest.gaps:type_name -> driftproof.internal.v1.TokenLogGaps
-	12, // 12: driftproof.internal.v1.TokenSyncResponse.entries:type_name -> driftproof.internal.v1.Item
-	7,  // 13: driftproof.internal.v1.TokenSyncResponse.gaps:type_name -> driftproof.internal.v1.TokenLogGaps
+	12, // 8: driftproof.internal.v1.TokenResponse.unconfirmed_nodes:type_name -> driftproof.internal.v1.Node
+	13, // 9: driftproof.internal.v1.TokenSyncRequest.entries:type_name -> driftproof.internal.v1.Item
+	12, // 10: driftproof.internal.v1.TokenSyncRequest.forward_to:type_name -> driftproof.internal.v1.Node
+	8,  // 11: driftproof.internal.v1.TokenSyncRequest.gaps:type_name -> driftproof.internal.v1.TokenLogGaps
+	13, // 12: driftproof.internal.v1.TokenSyncResponse.entries:type_name -> driftproof.internal.v1.Item
+	8,  // 13: driftproof.internal.v1.TokenSyncResponse.gaps:type_name -> driftproof.internal.v1.TokenLogGaps
 	14, // [14:14] is the sub-list for method output_type
 	14, // [14:14] is the sub-list for method input_type
 	14, // [14:14] is the sub-list for extension type_name
@@ -902,20 +994,22 @@ func file_internal_wire_token_proto_init() {
 	}
 	file_internal_wire_control_proto_init()
 	file_internal_wire_request_proto_init()
-	file_internal_wire_token_proto_msgTypes[4].OneofWrappers = []any{
+	file_internal_wire_token_proto_msgTypes[1].OneofWrappers = []any{}
+	file_internal_wire_token_proto_msgTypes[5].OneofWrappers = []any{
 		(*TokenRequest_Create)(nil),
 		(*TokenRequest_RevokeId)(nil),
 		(*TokenRequest_List)(nil),
 		(*TokenRequest_CreateExpiring)(nil),
 	}
-	file_internal_wire_token_proto_msgTypes[8].OneofWrappers = []any{}
+	file_internal_wire_token_proto_msgTypes[6].OneofWrappers = []any{}
+	file_internal_wire_token_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_token_proto_rawDesc), len(file_internal_wire_token_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

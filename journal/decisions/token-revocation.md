@@ -53,7 +53,7 @@ of 500,000 tenants. The decoded table without them took 350 (`BenchmarkTableMemo
 
 ## Why the log is not compacted
 
-This is about the catalog's log. Nodes have since come to [compact their copies](../bugs/revoked-tokens-in-memory.md).
+This is about the catalog's log. Nodes have since come to [compact their copies](../bugs/revoked-tokens-in-memory.md), and the catalog has [a checkpoint](../bugs/revoked-tokens-in-the-catalog.md).
 
 At 50 re-created tenants an hour with two tokens each, it grows by 876,000 tokens a year, or 256 MB on every node. Such a cluster needs compaction within a few years.
 Tests that use an `admin` token add nothing. These options were compared by reasoning, and none was built.

@@ -26,6 +26,18 @@ var securitySafeguards = []safeguard{
 		edits: []edit{replace("a.revocation.isRevokedInStorage(getSequence(principal.token.Id))", "false")},
 	},
 	{
+		name: "token-checkpoint", guard: test{"internal/security/auth", "TestDeletedTokenStaysRevokedOnANodeThatMissedItsRevocation"}, expected: "the node accepts a revoked token",
+		edits: []edit{replace("SetBytes(checkpoint.RevokedIds), checkpoint.LastRevocation", "SetBytes(nil), checkpoint.LastRevocation")},
+	},
+	{
+		name: "late-token-creation", guard: test{"internal/security/auth", "TestDelayedCreationRestoresNoDeletedToken"}, expected: "the node accepts a revoked token",
+		edits: []edit{replace("case after != nil &&", "case false &&")},
+	},
+	{
+		name: "late-token-append", guard: test{"internal/security/auth", "TestDelayedRevocationTakesNoPlaceOfADeletedEntry"}, expected: "the node accepts a revoked token",
+		edits: []edit{replace("put, makeCheckpointCheck(a.checkpointVersion)", "put")},
+	},
+	{
 		name: "tokens-on-isolated-node", guard: test{"internal/security/auth", "TestIsolatedNodeRefusesTokensUntilOneNeighborAnswers"}, expected: acceptedRevokedToken,
 		edits: []edit{replace("a.replicator.hasLostAllNeighbors()", "false")},
 	},

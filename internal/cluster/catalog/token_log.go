@@ -2,20 +2,23 @@ package catalog
 
 import (
 	"context"
+	"encoding/binary"
 
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/kvclient/router"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// CountTokenEntries returns the current length of package auth's log, which has at least knownCount entries.
+// CountTokenEntries returns the current length of package auth's log, which is at least knownCount. It includes the deleted entries, of which none is the last.
 func (c *Catalog) CountTokenEntries(ctx context.Context, knownCount uint64) (uint64, error) {
 	for start := makeIDKey(keyspace.TokenLogPrefix, knownCount+1); start != ""; {
 		page, err := c.scanPage(ctx, keyspace.TokenLogPrefix, start, 0, 0)
 		if err != nil {
 			return 0, err
 		}
-		knownCount, start = knownCount+uint64(len(page.Items)), string(page.ResumeKey)
+		if start = string(page.ResumeKey); len(page.Items) > 0 {
+			knownCount = binary.BigEndian.Uint64(page.Items[len(page.Items)-1].Key[len(keyspace.TokenLogPrefix):])
+		}
 	}
 	return knownCount, nil
 }

@@ -3,6 +3,7 @@ package auth
 import (
 	"bytes"
 	"context"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -19,40 +20,72 @@ import (
 
 // The endpoints are tested on real processes in test/security.
 
-// memoryCatalog holds the log, and returns it in pages of two entries.
+// memoryCatalog holds the log and its checkpoint in key order. A page covers two keys, which may be deleted ones.
 type memoryCatalog struct {
-	mutex     sync.Mutex
-	items     []*wire.Item
-	scanCount int
-	isDown    bool
+	mutex       sync.Mutex
+	items       []*wire.Item
+	deletedKeys []string
+	scanCount   int
+	isDown      bool
+}
+
+func (c *memoryCatalog) findItem(key []byte) (index int, exists bool) {
+	return slices.BinarySearchFunc(c.items, key, func(item *wire.Item, key []byte) int { return bytes.Compare(item.Key, key) })
 }
 
 func (c *memoryCatalog) send(_ context.Context, request *wire.Request) *wire.Response {
 	time.Sleep(time.Millisecond)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	var following []*wire.Item
-	for _, item := range c.items {
-		if bytes.Compare(item.Key, request.Key) >= 0 {
-			following = append(following, item)
-		}
-	}
 	switch {
 	case c.isDown:
 		return wire.Refusef(wire.Code_CODE_UNAVAILABLE, "the catalog has no leader")
 	case request.Operation == wire.Operation_OPERATION_SCAN:
 		c.scanCount++
-		if len(following) > 2 {
-			return &wire.Response{Items: following[:2], ResumeKey: following[2].Key}
+		return c.scanPage(request.Key, request.EndKey)
+	case request.Operation == wire.Operation_OPERATION_TRANSACTION:
+		return c.applySteps(request.Steps)
+	}
+	return wire.Refusef(wire.Code_CODE_INVALID_ARGUMENT, "the catalog of the tests lacks %s", request.Operation)
+}
+
+func (c *memoryCatalog) scanPage(start, end []byte) *wire.Response {
+	page := &wire.Response{}
+	if index, _ := slices.BinarySearch(c.deletedKeys, string(start)); index+2 < len(c.deletedKeys) && c.deletedKeys[index+2] < string(end) {
+		end = []byte(c.deletedKeys[index+2])
+		page.ResumeKey = end
+	}
+	first, _ := c.findItem(start)
+	last, _ := c.findItem(end)
+	if last > first+2 {
+		last, page.ResumeKey = first+2, c.items[first+2].Key
+	}
+	page.Items = slices.Clone(c.items[first:last])
+	return page
+}
+
+func (c *memoryCatalog) applySteps(steps []*wire.TransactionStep) *wire.Response {
+	for _, step := range steps {
+		index, exists := c.findItem(step.Key)
+		if (step.Condition == wire.Condition_CONDITION_ABSENT && exists) ||
+			(step.Condition == wire.Condition_CONDITION_MATCH && (!exists || c.items[index].Timestamp != step.ExpectedTimestamp)) {
+			return &wire.Response{Code: wire.Code_CODE_CONDITION_FAILED}
 		}
-		return &wire.Response{Items: following}
-	case request.Operation == wire.Operation_OPERATION_GET:
-		return &wire.Response{Value: following[0].Value}
-	case len(following) > 0:
-		return &wire.Response{Code: wire.Code_CODE_CONDITION_FAILED}
 	}
 	timestamp := uint64(hlc.FromTime(time.Now()))
-	c.items = append(c.items, &wire.Item{Key: request.Key, Value: request.Value, Timestamp: timestamp})
+	for _, step := range steps {
+		index, exists := c.findItem(step.Key)
+		if exists && step.Operation != wire.Operation_OPERATION_GET {
+			c.items = slices.Delete(c.items, index, index+1)
+		}
+		switch step.Operation {
+		case wire.Operation_OPERATION_PUT:
+			c.items = slices.Insert(c.items, index, &wire.Item{Key: step.Key, Value: step.Value, Timestamp: timestamp})
+		case wire.Operation_OPERATION_DELETE:
+			index, _ = slices.BinarySearch(c.deletedKeys, string(step.Key))
+			c.deletedKeys = slices.Insert(c.deletedKeys, index, string(step.Key))
+		}
+	}
 	return &wire.Response{Timestamp: timestamp}
 }
 

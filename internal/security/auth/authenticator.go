@@ -19,7 +19,6 @@ import (
 
 	"github.com/driftproof/driftproof/internal/base/clusterversion"
 	"github.com/driftproof/driftproof/internal/base/hlc"
-	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/kvclient"
 	"github.com/driftproof/driftproof/internal/security/certs"
 	"github.com/driftproof/driftproof/internal/security/clientauth"
@@ -81,7 +80,9 @@ type Authenticator struct {
 	// confirmedAt is the last time that ObserveLogLength found the table complete, or nil.
 	confirmedAt atomic.Pointer[time.Time]
 	// appendLock keeps this node's changes from competing for one sequence number.
-	appendLock                                     *semaphore.Weighted
+	appendLock *semaphore.Weighted
+	// checkpointVersion is the timestamp of the checkpoint that appendEntry has last read, or 0. appendLock guards it.
+	checkpointVersion                              uint64
 	controlLimiter, directoryLimiter, relayLimiter taskLimiter
 	issuedTenants                                  issuedTenants
 	// wasSuspended belongs to Run, which logs the start and the end of each suspension of loaded tokens.
@@ -117,6 +118,7 @@ func (a *Authenticator) Run(ctx context.Context) error {
 	defer cancel()
 	poller.Go(func() { a.issuedTenants.pollMissingRules(ctx) })
 	poller.Go(func() { a.saveTableAge(ctx) })
+	poller.Go(func() { a.runCheckpoints(ctx) })
 	for wasCurrent := false; ctx.Err() == nil; {
 		current, startedAt := a.nextRefresh.Swap(&refresh{finished: make(chan struct{})}), time.Now()
 		if current.err = a.readLog(ctx); current.err == nil {
@@ -150,7 +152,7 @@ func (a *Authenticator) Run(ctx context.Context) error {
 
 // readLogCopies reads the log without the catalog's leader. Only a node that starts adds load to the catalog's replicas.
 func (a *Authenticator) readLogCopies(ctx context.Context) {
-	hasReplicaLog := !a.HasTokens() && a.config.ScanApplied != nil && a.readAppliedLog(ctx)
+	hasReplicaLog := !a.HasTokens() && a.config.ScanApplied != nil && a.readLogAfter(ctx, a.scanReplicas, a.table.countEntries) == nil
 	// safeguard: revocation-from-peers
 	hasPeerLog := a.replicator.pullFromNeighbors(ctx)
 	a.updateRefusalCause() // A node that starts accepts no token from a copy that is too old.
@@ -225,53 +227,6 @@ func sleep(ctx context.Context, duration time.Duration, interrupt <-chan struct{
 	case <-ctx.Done():
 	}
 	return false
-}
-
-// readLog applies every entry that was committed before the call.
-func (a *Authenticator) readLog(ctx context.Context) error {
-	return a.readLogAfter(ctx, a.table.countEntries)
-}
-
-// readLogAfter is readLog with pages that each start after the result of getSequence.
-func (a *Authenticator) readLogAfter(ctx context.Context, getSequence func() uint64) error {
-	if err := a.config.CheckReady(); err != nil {
-		return err
-	}
-	for {
-		entryCount := getSequence()
-		pageContext, cancel := context.WithTimeout(ctx, lookupTimeout)
-		page := a.config.Send(pageContext, &wire.Request{
-			Operation: wire.Operation_OPERATION_SCAN, TenantId: uint64(keyspace.CatalogTenant), Key: makeLogKey(entryCount + 1), EndKey: []byte(logEnd),
-		})
-		cancel()
-		if err := a.table.applyItems(page.Items); err != nil {
-			return err
-		}
-		if len(page.ResumeKey) == 0 {
-			return page.Err()
-		}
-	}
-}
-
-// readAppliedLog applies the longest log among the reachable replicas of the catalog, and reports whether it read one
-// to its end. Each is a prefix of the committed log, so the table is as if this node had lost the catalog at that entry.
-func (a *Authenticator) readAppliedLog(ctx context.Context) bool {
-	for {
-		entryCount := a.table.countEntries()
-		pageContext, cancel := context.WithTimeout(ctx, appliedPageTimeout)
-		pages := a.config.ScanApplied(pageContext, makeLogKey(entryCount+1), []byte(logEnd))
-		cancel()
-		hasMore := false
-		for _, page := range pages {
-			if a.table.applyItems(page.Items) != nil {
-				return false
-			}
-			hasMore = hasMore || len(page.ResumeKey) > 0
-		}
-		if !hasMore {
-			return len(pages) > 0
-		}
-	}
 }
 
 // HasTokens reports whether the node has read the tokens since its start, and can enforce every revocation that it knew before.

@@ -1,11 +1,11 @@
 package auth
 
-// A table removes both entries of a token some time after its revocation. The catalog keeps the whole log, so its
-// readers see no gap, whatever their build or lag. Two things remain of a removed token:
+// A table removes both entries of a token some time after its revocation, without waiting for the catalog's checkpoint.
+// Two things remain of a removed token:
 //
 //   - Its bit in revokedIDs. A peer gets that bit set with every page that has a gap, and so misses no revocation.
-//   - The fingerprint of its hash, so that a delayed repeat of its creation cannot restore it. A node that has
-//     passed a gap reads the missing fingerprints from the catalog before it creates a token.
+//   - The fingerprint of its hash, for as long as a delayed repeat of its creation could otherwise restore it. A node that has
+//     passed a peer's gap reads the missing fingerprints from the catalog before it creates a token.
 
 import (
 	"encoding/binary"
@@ -99,6 +99,17 @@ func (t *table) isRevoked(id uint64) bool {
 // makeFingerprint keeps 64 bits. A collision only refuses the creation of a token.
 func makeFingerprint(hash []byte) uint64 { return binary.BigEndian.Uint64(hash) }
 
+type recentFingerprint struct{ sequence, fingerprint uint64 }
+
+// addFingerprint requires t.mutex.
+func (t *table) addFingerprint(sequence uint64, creation *wire.TokenCreation) {
+	if fingerprint := makeFingerprint(creation.Hash); creation.AfterSequence == nil {
+		t.fingerprints = append(t.fingerprints, fingerprint)
+	} else if sequence > t.checkpointSequence {
+		t.recentFingerprints = append(t.recentFingerprints, recentFingerprint{sequence, fingerprint})
+	}
+}
+
 // getFingerprintSequence returns the sequence number up to which hasFingerprint covers the log.
 func (t *table) getFingerprintSequence() uint64 {
 	t.mutex.RLock()
@@ -109,5 +120,7 @@ func (t *table) getFingerprintSequence() uint64 {
 func (t *table) hasFingerprint(hash []byte) bool {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	return slices.Contains(t.fingerprints, makeFingerprint(hash))
+	fingerprint := makeFingerprint(hash)
+	return slices.Contains(t.fingerprints, fingerprint) ||
+		slices.ContainsFunc(t.recentFingerprints, func(recent recentFingerprint) bool { return recent.fingerprint == fingerprint })
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/internal/base/clusterversion"
+	"github.com/driftproof/driftproof/internal/security/clientauth"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -19,6 +20,7 @@ const compactedTokenCount = 2 * recentEntryCount
 func createRevokedTokens(t *testing.T, a *Authenticator, count int) {
 	for range count {
 		_, creation := newCreation()
+		require.NoError(t, clientauth.SetAfterSequence(t.Context(), creation, a.ListTokens))
 		created, err := a.createToken(t.Context(), creation)
 		require.NoError(t, err)
 		_, err = a.revokeToken(t.Context(), created.token.Id)
@@ -103,7 +105,9 @@ func generateLog(random *rand.Rand, entryCount uint64) *modelLog {
 			entry.RevokedId, activeIDs[index] = activeIDs[index], activeIDs[0]
 			activeIDs, log.revocations[entry.RevokedId] = activeIDs[1:], sequence
 		} else {
-			_, entry.Creation = newCreation()
+			if _, entry.Creation = newCreation(); sequence%4 != 0 {
+				entry.Creation.AfterSequence = new(sequence - 1)
+			}
 			activeIDs, log.hashes[sequence] = append(activeIDs, sequence), entry.Creation.Hash
 		}
 		log.items = append(log.items, &wire.Item{Key: makeLogKey(sequence), Value: wire.Marshal(entry)})

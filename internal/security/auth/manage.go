@@ -6,7 +6,6 @@ import (
 	"fmt"
 
 	"github.com/driftproof/driftproof/internal/base/clusterversion"
-	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/security/clientauth"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -63,14 +62,15 @@ func (a *Authenticator) ListTokens(ctx context.Context, request *wire.ListTokens
 		return nil, err
 	}
 	limit := int(min(cmp.Or(request.GetLimit(), maxListLength), maxListLength))
-	switch tokens := a.table.listActive(request.GetAfterId(), limit+1); {
-	case len(tokens) <= limit:
-		return &wire.TokenResponse{Tokens: tokens}, nil
-	case request.GetLimit() == 0:
+	tokens := a.table.listActive(request.GetAfterId(), limit+1)
+	response := &wire.TokenResponse{Tokens: tokens[:min(len(tokens), limit)], HasMore: len(tokens) > limit}
+	if response.HasMore && request.GetLimit() == 0 {
 		return nil, wire.Errorf(wire.Code_CODE_LIMIT_EXCEEDED, "more than %d tokens exist; listing them requires a newer client", maxListLength)
-	default:
-		return &wire.TokenResponse{Tokens: tokens[:limit], HasMore: true}, nil
 	}
+	if a.config.VersionGate.IsActive(clusterversion.Guarded) {
+		response.EntryCount = new(a.table.countEntries())
+	}
+	return response, nil
 }
 
 // RevokeAndConfirm revokes the token with id for an authorized caller, and asks every node to confirm that. ctx must have a deadline.
@@ -148,9 +148,12 @@ func (a *Authenticator) createToken(ctx context.Context, creation *wire.TokenCre
 		if err != nil {
 			return nil, err
 		}
-		stored := &wire.TokenCreation{Hash: creation.Hash, Token: token, HasCheckedId: a.config.VersionGate.IsActive(clusterversion.Guarded)}
+		stored := &wire.TokenCreation{Hash: creation.Hash, Token: token}
+		if a.config.VersionGate.IsActive(clusterversion.Guarded) {
+			stored.HasCheckedId, stored.AfterSequence = true, creation.AfterSequence
+		}
 		created, err := a.appendEntry(ctx, &wire.TokenLogEntry{Creation: stored}, func() (*Principal, error) {
-			if created, err := a.findCreatedToken(ctx, creation.Hash); created != nil || err != nil {
+			if created, err := a.findCreatedToken(ctx, creation); created != nil || err != nil {
 				return created, err
 			}
 			return nil, a.checkLimit(token)
@@ -162,20 +165,28 @@ func (a *Authenticator) createToken(ctx context.Context, creation *wire.TokenCre
 	}
 }
 
-// findCreatedToken returns nil and no error only if no entry that was applied before the call has created hash.
-func (a *Authenticator) findCreatedToken(ctx context.Context, hash []byte) (*Principal, error) {
-	for entryCount := a.table.countEntries(); a.table.getFingerprintSequence() < entryCount; {
-		if err := cmp.Or(a.readLogAfter(ctx, a.table.getFingerprintSequence), ctx.Err()); err != nil {
+// findCreatedToken returns nil and no error only if no entry that was applied before the call is creation.
+func (a *Authenticator) findCreatedToken(ctx context.Context, creation *wire.TokenCreation) (*Principal, error) {
+	entryCount := a.table.countEntries()
+	for a.table.getFingerprintSequence() < entryCount {
+		if err := cmp.Or(a.readLogAfter(ctx, a.scanLeader, a.table.getFingerprintSequence), ctx.Err()); err != nil {
 			return nil, err
 		}
 	}
 	// The fingerprint is read first, so that a creation that is applied in between does not count as removed.
-	wasCreated := a.table.hasFingerprint(hash)
-	created := a.table.findByHash(tokenHash(hash))
-	if wasCreated && created == nil {
+	// The checkpoint is read last, so that it covers each fingerprint that was dropped.
+	wasCreated := a.table.hasFingerprint(creation.Hash)
+	switch created, after := a.table.findByHash(tokenHash(creation.Hash)), creation.AfterSequence; {
+	case created != nil:
+		return created, nil
+	case wasCreated:
 		return nil, wire.InvalidArgumentf("a token with this hash has been revoked")
+	// safeguard: late-token-creation
+	case after != nil && (*after < a.table.getCheckpointSequence() || *after > entryCount):
+		return nil, wire.Errorf(wire.Code_CODE_CONDITION_FAILED, "this creation began at entry %d of the token log, which now covers only entries %d to %d; create a new token",
+			*after, a.table.getCheckpointSequence(), entryCount)
 	}
-	return created, nil
+	return nil, nil
 }
 
 func (a *Authenticator) checkLimit(token *wire.Token) error {
@@ -195,7 +206,7 @@ func (a *Authenticator) revokeToken(ctx context.Context, id uint64) (*Principal,
 	sequence := getSequence(id)
 	return a.appendEntry(ctx, &wire.TokenLogEntry{RevokedId: sequence}, func() (principal *Principal, err error) {
 		if principal = a.table.findByID(sequence); principal == nil && a.table.isRevoked(sequence) {
-			principal, err = a.readRemovedToken(ctx, sequence)
+			principal, err = a.readRemovedToken(ctx, id)
 		}
 		switch {
 		case err != nil:
@@ -209,17 +220,13 @@ func (a *Authenticator) revokeToken(ctx context.Context, id uint64) (*Principal,
 	})
 }
 
-// readRemovedToken reads a revoked token that the table no longer has from the catalog.
+// readRemovedToken reads a revoked token that the table no longer has. Only id remains of one that the catalog has deleted too.
 func (a *Authenticator) readRemovedToken(ctx context.Context, id uint64) (*Principal, error) {
-	response := a.config.Send(ctx, &wire.Request{Operation: wire.Operation_OPERATION_GET, TenantId: uint64(keyspace.CatalogTenant), Key: makeLogKey(id)})
-	if err := response.Err(); err != nil {
+	creation, err := a.readCreation(ctx, getSequence(id))
+	if err != nil {
 		return nil, err
 	}
-	creation := (&logEntry{sequence: id, value: response.Value, timestamp: response.VersionTimestamp}).decodeCreation()
-	if creation == nil {
-		return nil, fmt.Errorf("entry %d of the token log creates no token", id)
-	}
-	return a.table.newPrincipal(creation.Token, a.table.lastRevocation.Load()), nil
+	return a.table.newPrincipal(cmp.Or(creation.GetToken(), &wire.Token{Id: id}), a.table.lastRevocation.Load()), nil
 }
 
 // appendEntry appends entry until findResult, which sees the whole log, returns its effect or an error.
@@ -232,30 +239,33 @@ func (a *Authenticator) appendEntry(ctx context.Context, entry *wire.TokenLogEnt
 		entry.FormatVersion = expiringFormatVersion
 	}
 	value := wire.Marshal(entry)
-	if err := a.readLog(ctx); err != nil {
-		return nil, err
-	}
-	for {
+	// unknownOutcome replaces any later error, because that attempt may have been applied.
+	var unknownOutcome error
+	err := a.readLog(ctx)
+	for err == nil {
 		// The count is read first: the put fails if findResult saw any later entry.
-		entryCount := a.table.countEntries()
-		if result, err := findResult(); result != nil || err != nil {
-			return result, err
+		key := makeLogKey(a.table.countEntries() + 1)
+		var result *Principal
+		if result, err = findResult(); result != nil {
+			return result, nil
+		} else if err != nil {
+			break
 		}
-		response := a.config.Send(ctx, &wire.Request{
-			Operation: wire.Operation_OPERATION_PUT, TenantId: uint64(keyspace.CatalogTenant), Key: makeLogKey(entryCount + 1),
-			Value: value, Condition: wire.Condition_CONDITION_ABSENT,
-		})
-		var err error
-		switch response.Code {
+		put := &wire.TransactionStep{Operation: wire.Operation_OPERATION_PUT, Key: key, Value: value, Condition: wire.Condition_CONDITION_ABSENT}
+		// safeguard: late-token-append
+		switch response := a.commitSteps(ctx, put, makeCheckpointCheck(a.checkpointVersion)); response.Code {
 		case wire.Code_CODE_OK:
-			err = a.table.applyItem(&wire.Item{Key: makeLogKey(entryCount + 1), Value: value, Timestamp: response.Timestamp})
+			err = a.table.applyItem(&wire.Item{Key: key, Value: value, Timestamp: response.Timestamp})
+		case wire.Code_CODE_OUTCOME_UNKNOWN:
+			unknownOutcome, err = response.Err(), cmp.Or(ctx.Err(), a.readLog(ctx))
 		case wire.Code_CODE_CONDITION_FAILED:
-			err = a.readLog(ctx)
+			// The log is read after the checkpoint, so the next key is above every entry that this version has deleted.
+			if _, a.checkpointVersion, err = a.readCheckpoint(ctx, a.scanLeader); err == nil {
+				err = a.readLog(ctx)
+			}
 		default:
 			err = response.Err()
 		}
-		if err != nil {
-			return nil, err
-		}
 	}
+	return nil, cmp.Or(unknownOutcome, err)
 }

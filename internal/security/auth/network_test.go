@@ -27,6 +27,8 @@ type memoryNetwork struct {
 	catalog   *memoryCatalog
 	directory *wire.Directory
 	nodes     []*memoryNode
+	// version is the cluster version of the nodes that start later.
+	version clusterversion.Version
 	// isBlocked is nil while every link works.
 	isBlocked atomic.Pointer[func(from, to uint64) bool]
 }
@@ -50,7 +52,7 @@ type memoryNode struct {
 }
 
 func newMemoryNetwork(catalog *memoryCatalog, nodeCount int) *memoryNetwork {
-	network := &memoryNetwork{catalog: catalog, directory: &wire.Directory{}}
+	network := &memoryNetwork{catalog: catalog, directory: &wire.Directory{}, version: clusterversion.Fenced}
 	for index := range nodeCount {
 		id, directory := uint64(index+1), network.directory
 		network.nodes = append(network.nodes, &memoryNode{network: network, id: id, stop: func() {}})
@@ -67,7 +69,7 @@ func newMemoryNetwork(catalog *memoryCatalog, nodeCount int) *memoryNetwork {
 func (n *memoryNode) makeConfig() Config {
 	return Config{
 		Send: n.sendToCatalog, CheckReady: func() error { return nil }, Peers: n, Storage: n, Logger: cmp.Or(n.logger, slog.New(slog.DiscardHandler)),
-		VersionGate: makeVersionGate(clusterversion.Fenced),
+		VersionGate: makeVersionGate(n.network.version),
 	}
 }
 

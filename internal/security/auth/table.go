@@ -22,7 +22,7 @@ import (
 // tokenHash needs no salt and no stretching, because a secret is random.
 type tokenHash [sha256.Size]byte
 
-// The tokens are an append-only log in the catalog, so a reader fetches only what it has not seen.
+// The tokens are a log in the catalog, so a reader fetches only what it has not seen.
 const (
 	// logEnd is the first key after the log.
 	logEnd           = "access-token0"
@@ -75,6 +75,20 @@ func isCreation(entry *wire.TokenLogEntry) bool {
 	return entry.Creation.GetToken() != nil && len(entry.Creation.Hash) == len(tokenHash{})
 }
 
+func decodeEntry(sequence uint64, value []byte) (*wire.TokenLogEntry, error) {
+	decoded := &wire.TokenLogEntry{}
+	switch err := decoded.UnmarshalVT(value); {
+	case err != nil:
+		return nil, fmt.Errorf("decode entry %d of the token log: %w", sequence, err)
+	case decoded.FormatVersion < logFormatVersion || decoded.FormatVersion > expiringFormatVersion:
+		return nil, fmt.Errorf("entry %d of the token log has format version %d; this binary supports versions %d to %d",
+			sequence, decoded.FormatVersion, logFormatVersion, expiringFormatVersion)
+	case !isCreation(decoded) && (decoded.RevokedId == 0 || decoded.RevokedId >= sequence):
+		return nil, fmt.Errorf("entry %d of the token log neither creates nor revokes a token", sequence)
+	}
+	return decoded, nil
+}
+
 // tokenOwner is what a limit applies to: a tenant ID, or the role of a token without a tenant.
 type tokenOwner struct {
 	tenantID uint64
@@ -99,8 +113,12 @@ type table struct {
 	entries []logEntry
 	// revokedEntryCount counts the entries with a revocationSequence.
 	revokedEntryCount int
-	// fingerprints has an element for each creation up to fingerprintSequence <= getLastSequence().
+	// checkpointSequence is that of the newest checkpoint whose revocations the table has: see checkpoint.go.
+	checkpointSequence uint64
+	// Of the creations up to fingerprintSequence, fingerprints has those that the catalog never deletes,
+	// and recentFingerprints has the others above checkpointSequence.
 	fingerprints        []uint64
+	recentFingerprints  []recentFingerprint
 	fingerprintSequence uint64
 	// isLoaded is set permanently once the table holds the whole log of the catalog's leader, or that of another
 	// replica or a peer if the saved revocations can be enforced with it. Until then no token is accepted.
@@ -248,33 +266,25 @@ func (t *table) appendItem(item *wire.Item, maySkip bool) error {
 	case sequence <= lastSequence && !needsFingerprint:
 		return nil
 	}
-	decoded := &wire.TokenLogEntry{}
-	if err := decoded.UnmarshalVT(item.Value); err != nil {
-		return fmt.Errorf("decode entry %d of the token log: %w", sequence, err)
-	}
-	if decoded.FormatVersion < logFormatVersion || decoded.FormatVersion > expiringFormatVersion {
-		return fmt.Errorf("entry %d of the token log has format version %d; this binary supports versions %d to %d",
-			sequence, decoded.FormatVersion, logFormatVersion, expiringFormatVersion)
+	decoded, err := decodeEntry(sequence, item.Value)
+	if err != nil {
+		return err
 	}
 	if sequence > lastSequence {
 		entry := logEntry{sequence: sequence, value: slices.Clone(item.Value), timestamp: item.Timestamp} // The original may alias a large buffer.
-		if err := t.addEntry(entry, decoded); err != nil {
-			return err
-		}
+		t.addEntry(entry, decoded)
 	}
 	if needsFingerprint {
 		if t.fingerprintSequence++; isCreation(decoded) {
-			t.fingerprints = append(t.fingerprints, makeFingerprint(decoded.Creation.Hash))
+			t.addFingerprint(sequence, decoded.Creation)
 		}
 	}
 	return nil
 }
 
 // addEntry requires t.mutex.
-func (t *table) addEntry(entry logEntry, decoded *wire.TokenLogEntry) error {
-	revokedID := decoded.RevokedId
-	switch revoked := t.findEntry(revokedID); {
-	case isCreation(decoded):
+func (t *table) addEntry(entry logEntry, decoded *wire.TokenLogEntry) {
+	if isCreation(decoded) {
 		t.idsByHash[tokenHash(decoded.Creation.Hash)] = entry.sequence
 		token, owner := decoded.Creation.Token, getOwner(decoded.Creation.Token)
 		token.CreatedAt = entry.timestamp
@@ -283,18 +293,17 @@ func (t *table) addEntry(entry logEntry, decoded *wire.TokenLogEntry) error {
 			t.revokeEntry(&entry, t.lastRevocation.Load())
 		}
 		t.entries = append(t.entries, entry)
-		return nil
-	case revoked != nil && revoked.revocationSequence == 0:
-		t.revokeEntry(revoked, entry.sequence)
-		t.revokedIDs.SetBit(&t.revokedIDs, int(revokedID), 1)
-	case revokedID >= entry.sequence || t.revokedIDs.Bit(int(revokedID)) == 0:
-		return fmt.Errorf("entry %d of the token log neither creates nor revokes a token", entry.sequence)
+		return
 	}
+	// The table lacks the creation if it has read that part of the log from a source with a later checkpoint.
+	if revoked := t.findEntry(decoded.RevokedId); revoked != nil {
+		t.revokeEntry(revoked, entry.sequence)
+	}
+	t.revokedIDs.SetBit(&t.revokedIDs, int(decoded.RevokedId), 1)
 	raiseSequence(&t.lastRevocation, entry.sequence)
 	entry.revocationSequence = entry.sequence
 	t.entries = append(t.entries, entry)
 	t.revokedEntryCount++
-	return nil
 }
 
 // revokeEntry ignores all but the creation of an active token. It requires t.mutex.

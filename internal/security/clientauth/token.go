@@ -1,9 +1,11 @@
 package clientauth
 
 import (
+	"context"
 	"crypto/rand"
 	"crypto/sha256"
 	"fmt"
+	"math"
 	"regexp"
 	"strings"
 	"time"
@@ -104,4 +106,13 @@ func NewCreation(role, tenant string, tenantID uint64, description string, ttl t
 	}
 	secret, hash := GenerateSecret()
 	return secret, &wire.TokenCreation{Hash: hash, Token: token}, nil
+}
+
+// SetAfterSequence precedes the first attempt of creation. It lets the catalog delete the token after its revocation.
+func SetAfterSequence(ctx context.Context, creation *wire.TokenCreation, listTokens func(context.Context, *wire.ListTokensRequest) (*wire.TokenResponse, error)) error {
+	emptyPage, err := listTokens(ctx, &wire.ListTokensRequest{AfterId: math.MaxUint64})
+	if err == nil {
+		creation.AfterSequence = emptyPage.EntryCount
+	}
+	return err
 }
