@@ -223,8 +223,10 @@ type FullTenants struct {
 	TenantIds []uint64 `protobuf:"varint,1,rep,packed,name=tenant_ids,json=tenantIds,proto3" json:"tenant_ids,omitempty"`
 	// Those of tenant_ids with twice their quota. From cluster version 5 on.
 	OverfullTenantIds []uint64 `protobuf:"varint,2,rep,packed,name=overfull_tenant_ids,json=overfullTenantIds,proto3" json:"overfull_tenant_ids,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The tenants that this controller has not yet measured in all of their shards, in ascending order. Each stays at least as full as a node has it. From cluster version 5 on.
+	UnmeasuredTenantIds []uint64 `protobuf:"varint,3,rep,packed,name=unmeasured_tenant_ids,json=unmeasuredTenantIds,proto3" json:"unmeasured_tenant_ids,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *FullTenants) Reset() {
@@ -267,6 +269,13 @@ func (x *FullTenants) GetTenantIds() []uint64 {
 func (x *FullTenants) GetOverfullTenantIds() []uint64 {
 	if x != nil {
 		return x.OverfullTenantIds
+	}
+	return nil
+}
+
+func (x *FullTenants) GetUnmeasuredTenantIds() []uint64 {
+	if x != nil {
+		return x.UnmeasuredTenantIds
 	}
 	return nil
 }
@@ -1883,11 +1892,12 @@ const file_internal_wire_monitor_proto_rawDesc = "" +
 	"\fstored_bytes\x18\x04 \x01(\x04H\x02R\vstoredBytes\x88\x01\x01B\a\n" +
 	"\x05_rateB\r\n" +
 	"\v_write_rateB\x0f\n" +
-	"\r_stored_bytes\"\\\n" +
+	"\r_stored_bytes\"\x90\x01\n" +
 	"\vFullTenants\x12\x1d\n" +
 	"\n" +
 	"tenant_ids\x18\x01 \x03(\x04R\ttenantIds\x12.\n" +
-	"\x13overfull_tenant_ids\x18\x02 \x03(\x04R\x11overfullTenantIds\"3\n" +
+	"\x13overfull_tenant_ids\x18\x02 \x03(\x04R\x11overfullTenantIds\x122\n" +
+	"\x15unmeasured_tenant_ids\x18\x03 \x03(\x04R\x13unmeasuredTenantIds\"3\n" +
 	"\x14GetTenantRateRequest\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\"\x9e\x01\n" +
 	"\n" +

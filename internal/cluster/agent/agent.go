@@ -92,6 +92,8 @@ type Config struct {
 	// GetAbsentNodes returns the node's record, and OnAbsentNodes is called with each of the controller's.
 	GetAbsentNodes func() *wire.AbsentNodes
 	OnAbsentNodes  func(*wire.AbsentNodes)
+	// FullTenants is optional, and requires VersionGate.
+	FullTenants FullTenantStorage
 	// GetDiskSpace returns wire.NodeMetrics.Disk.
 	GetDiskSpace func() *wire.DiskSpace
 	// FindFirstTenant is that of mvcc.Engine.
@@ -135,6 +137,8 @@ type Agent struct {
 	relayOffset uint64
 	// storedLostIDs are in the catalog, in ascending order.
 	storedLostIDs []uint64
+	// savedFullTenants is the last that was passed to Config.FullTenants, or read from it.
+	savedFullTenants *wire.FullTenants
 }
 
 type servedShard struct {
@@ -151,6 +155,7 @@ func New(config Config) *Agent {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	a := &Agent{config: config, acknowledged: map[keyspace.ShardID]*servedShard{}}
 	a.meter, a.limiter = newMeter(&a.config), Limiter{Admission: config.Store}
+	a.loadFullTenants()
 	return a
 }
 
@@ -421,6 +426,7 @@ func (a *Agent) applySafePoint(safePoint *wire.SafePoint) {
 func (a *Agent) ApplyResponse(response *wire.ReportResponse) {
 	a.applySafePoint(response.GetSafePoint())
 	a.limiter.ApplyResponse(response)
+	a.saveFullTenants()
 	a.meter.quotas.setTenants(a.limiter.listStorageQuotas())
 	a.config.Store.SetLeaving(response.GetRecordVersion(), response.GetIsLeaving())
 	if a.config.OnTokenLog != nil && response.TokenEntryCount != nil {

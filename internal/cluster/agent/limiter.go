@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -45,7 +44,7 @@ type Limiter struct {
 	measuredAt time.Time
 	// exemptRates has the bytes a second that the node stores for a tenant beside its demand.
 	exemptRates map[keyspace.TenantID]float64
-	// fullTenants is the last that a controller has sent.
+	// fullTenants is the result of mergeFullTenants. It is replaced, never modified.
 	fullTenants *wire.FullTenants
 	// shares and quotas are what admission has.
 	shares map[keyspace.TenantID]float64
@@ -87,7 +86,7 @@ func (l *Limiter) ApplyResponse(response *wire.ReportResponse) {
 	if response.GetSettings().GetVersion() > l.settings.GetVersion() {
 		l.settings = response.Settings
 	}
-	l.fullTenants = cmp.Or(response.GetFullTenants(), l.fullTenants)
+	l.fullTenants = mergeFullTenants(l.fullTenants, response.GetFullTenants())
 	otherDemands := map[uint64]*wire.TenantRate{}
 	for _, others := range response.GetOtherDemands() {
 		otherDemands[others.TenantId] = others

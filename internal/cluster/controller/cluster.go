@@ -43,6 +43,8 @@ type cluster struct {
 	shardsByID map[keyspace.ShardID]*shardEntry
 	// replicaCounts agrees with the descriptors in shards.
 	replicaCounts map[keyspace.NodeID]int
+	// unassignedBytes is the part of each tenant's stored bytes that shards had before their spans changed, and that none has reported since.
+	unassignedBytes map[uint64]uint64
 	// descriptorChanges lists what the catalog has yet to store.
 	descriptorChanges changeLog[keyspace.ShardID]
 	feed              directoryFeed
@@ -115,7 +117,7 @@ func newCluster(config Config, stored storedState, now time.Time) *cluster {
 		tickInterval: min(max(config.GCInterval, reporting.MinInterval), reporting.SteadyInterval),
 		startedAt:    now, busyUntil: now.Add(busyPeriod),
 		nodesByID: map[keyspace.NodeID]*nodeEntry{}, claims: map[string]addressClaim{},
-		shardsByID: map[keyspace.ShardID]*shardEntry{}, replicaCounts: map[keyspace.NodeID]int{},
+		shardsByID: map[keyspace.ShardID]*shardEntry{}, replicaCounts: map[keyspace.NodeID]int{}, unassignedBytes: map[uint64]uint64{},
 	}
 	for _, record := range stored.nodes {
 		c.mergeNode(record, now)

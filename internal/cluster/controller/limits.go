@@ -18,9 +18,11 @@ type limitTable struct {
 	// storedBytes is the last result of sumStoredBytes, or nil before the first. fullTenants follows from it and settings.
 	storedBytes map[uint64]uint64
 	fullTenants *wire.FullTenants
-	// listsOverfull is set once clusterversion.Guarded is active.
-	listsOverfull bool
-	allowance     quotaAllowance
+	// inheritedQuotas has the quota of stored bytes that each tenant had in the first settings, until it is measured in all of its shards.
+	inheritedQuotas map[uint64]uint64
+	// isGuarded is set once clusterversion.Guarded is active.
+	isGuarded bool
+	allowance quotaAllowance
 }
 
 type nodeDemand struct {
@@ -34,6 +36,12 @@ func (l *limitTable) observeSettings(settings *wire.Settings) *wire.Settings {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if settings.GetVersion() > l.settings.GetVersion() {
+		if l.settings == nil {
+			l.inheritedQuotas = map[uint64]uint64{}
+			for _, limit := range settings.Limits {
+				l.inheritedQuotas[limit.TenantId] = limit.StoredBytes
+			}
+		}
 		demands := make(map[uint64][]nodeDemand, len(settings.Limits))
 		for _, limit := range settings.Limits {
 			demands[limit.TenantId] = l.demands[limit.TenantId]

@@ -1,12 +1,15 @@
 package controller
 
 // The sizes belong to the shards, and not to the nodes that report them, so a change of leader counts no key twice.
-// A shard whose span changes starts without any, which delays a refusal but causes no wrong one.
+// Only a measurement ends a refusal. The sizes of a shard whose span changes count until its successors have reported theirs,
+// and the nodes keep an earlier controller's refusal until this one has measured the tenant.
 
 import (
+	"maps"
 	"slices"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/cluster/catalog"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -35,39 +38,79 @@ func (l *limitTable) recordBackupDelay(delay *catalog.BackupDelay, now time.Time
 }
 
 // recordStoredSizes keeps an earlier leader's size of each tenant that the present one has not measured yet.
-func (s *shardEntry) recordStoredSizes(sizes []*wire.TenantRate) {
-	if s.storedBytes == nil && len(sizes) > 0 {
-		s.storedBytes = map[uint64]uint64{}
+func (c *cluster) recordStoredSizes(shard *shardEntry, sizes []*wire.TenantRate) {
+	if shard.storedBytes == nil && len(sizes) > 0 {
+		shard.storedBytes = map[uint64]uint64{}
 	}
 	for _, size := range sizes {
-		s.storedBytes[size.TenantId] = size.StoredBytes
+		if _, wasMeasured := shard.storedBytes[size.TenantId]; !wasMeasured {
+			c.unassignedBytes[size.TenantId] -= min(c.unassignedBytes[size.TenantId], size.StoredBytes)
+		}
+		shard.storedBytes[size.TenantId] = size.StoredBytes
 	}
 }
 
-// sumStoredBytes returns the size of each measured tenant that has a quota of stored bytes in settings, and forgets the others.
-func (c *cluster) sumStoredBytes(settings *wire.Settings) map[uint64]uint64 {
-	hasQuota, totals := map[uint64]bool{}, map[uint64]uint64{}
-	for _, limit := range settings.GetLimits() {
-		hasQuota[limit.TenantId] = limit.StoredBytes > 0
+func (c *cluster) unassignStoredSizes(shard *shardEntry) {
+	for tenant, byteCount := range shard.storedBytes {
+		c.unassignedBytes[tenant] += byteCount
 	}
+	shard.storedBytes = nil
+}
+
+// isMeasured reports whether shards with a size of tenant cover all of its keys.
+func (l shardList) isMeasured(tenant uint64) bool {
+	var measured keyspace.SpanSet
+	span := keyspace.TenantSpan(keyspace.TenantID(tenant))
+	start, end := l.findOverlapping(span)
+	for _, shard := range l[start:end] {
+		if _, hasSize := shard.storedBytes[tenant]; hasSize {
+			measured = measured.Add(shard.getSpan())
+		}
+	}
+	return measured.Covers(span)
+}
+
+// storedSums has the tenants with a quota of stored bytes.
+type storedSums struct {
+	// byteCounts omits a tenant without any size.
+	byteCounts map[uint64]uint64
+	isMeasured map[uint64]bool
+}
+
+// sumStoredBytes forgets the tenants without a quota of stored bytes in settings.
+func (c *cluster) sumStoredBytes(settings *wire.Settings) storedSums {
+	sums := storedSums{byteCounts: map[uint64]uint64{}, isMeasured: map[uint64]bool{}}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	for _, limit := range settings.GetLimits() {
+		if limit.StoredBytes > 0 {
+			sums.isMeasured[limit.TenantId] = c.shards.isMeasured(limit.TenantId)
+		}
+	}
+	for tenant, byteCount := range c.unassignedBytes {
+		if isMeasured, hasQuota := sums.isMeasured[tenant]; hasQuota && !isMeasured {
+			sums.byteCounts[tenant] = byteCount
+		} else {
+			delete(c.unassignedBytes, tenant)
+		}
+	}
 	for _, shard := range c.shards {
 		for tenant, byteCount := range shard.storedBytes {
-			if hasQuota[tenant] {
-				totals[tenant] += byteCount
+			if _, hasQuota := sums.isMeasured[tenant]; hasQuota {
+				sums.byteCounts[tenant] += byteCount
 			} else {
 				delete(shard.storedBytes, tenant)
 			}
 		}
 	}
-	return totals
+	return sums
 }
 
-func (l *limitTable) setStoredBytes(totals map[uint64]uint64, listsOverfull bool) {
+func (l *limitTable) setStoredBytes(sums storedSums, isGuarded bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.storedBytes, l.listsOverfull = totals, listsOverfull
+	maps.DeleteFunc(l.inheritedQuotas, func(tenant, _ uint64) bool { return sums.isMeasured[tenant] })
+	l.storedBytes, l.isGuarded = sums.byteCounts, isGuarded
 	l.updateFullTenants()
 }
 
@@ -79,13 +122,16 @@ func (l *limitTable) updateFullTenants() {
 	previous := l.fullTenants
 	l.fullTenants = &wire.FullTenants{}
 	for _, limit := range l.settings.GetLimits() {
+		if l.isGuarded && limit.StoredBytes > 0 && limit.StoredBytes <= l.inheritedQuotas[limit.TenantId] {
+			l.fullTenants.UnmeasuredTenantIds = append(l.fullTenants.UnmeasuredTenantIds, limit.TenantId)
+		}
 		countedBytes := l.storedBytes[limit.TenantId]
 		if _, wasFull := slices.BinarySearch(previous.GetTenantIds(), limit.TenantId); !wasFull {
 			countedBytes = uint64(float64(countedBytes) / (1 + max(l.allowance.current, l.allowance.previous)))
 		}
 		if limit.StoredBytes > 0 && countedBytes >= limit.StoredBytes {
 			l.fullTenants.TenantIds = append(l.fullTenants.TenantIds, limit.TenantId)
-			if l.listsOverfull && countedBytes/2 >= limit.StoredBytes {
+			if l.isGuarded && countedBytes/2 >= limit.StoredBytes {
 				l.fullTenants.OverfullTenantIds = append(l.fullTenants.OverfullTenantIds, limit.TenantId)
 			}
 		}

@@ -134,6 +134,7 @@ func (c *cluster) recordReport(entry *nodeEntry, report *wire.NodeReport, now ti
 		}
 		if served.Load != nil && shard.route.Term == route.Term && bytes.Equal(shard.route.Shard.EndKey, route.Shard.EndKey) {
 			shard.recordLoad(served.Load, now, c.policy.TransferCooldown)
+			c.recordStoredSizes(shard, served.Load.StoredSizes)
 			if shard.history.HasJustJumped() && shard.load.Rate > max(c.meanRate, c.policy.BusyRate) {
 				c.busyUntil = now.Add(busyPeriod)
 			}
@@ -164,7 +165,6 @@ func (s *shardEntry) recordLoad(load *wire.ShardLoad, now time.Time, burstDurati
 	if !s.load.IsEstimate {
 		s.history.ObserveRate(s.load.Rate, load.RequestRate, now, burstDuration)
 	}
-	s.recordStoredSizes(load.StoredSizes)
 	s.load.Parts, s.load.IsEstimate = load.Parts, false
 	for index, part := range load.Parts {
 		if index > 0 && (validate(part.StartKey) == nil || bytes.Compare(part.StartKey, load.Parts[index-1].StartKey) <= 0) {

@@ -77,6 +77,7 @@ func (c *cluster) mergeDescriptor(descriptor *wire.Descriptor, now time.Time) *s
 	for _, other := range replaced {
 		c.countReplicas(other.route.Shard, -1)
 		if other != entry {
+			c.unassignStoredSizes(other)
 			delete(c.shardsByID, other.route.Shard.ID())
 			c.descriptorChanges.record(other.route.Shard.ID())
 		}
@@ -87,7 +88,7 @@ func (c *cluster) mergeDescriptor(descriptor *wire.Descriptor, now time.Time) *s
 	}
 	if known := entry.route.Shard; known == nil || !bytes.Equal(known.EndKey, descriptor.EndKey) {
 		entry.load, entry.activeAt = placement.ShardLoad{Rate: entry.load.Rate, SizeBytes: entry.load.SizeBytes, IsEstimate: known != nil}, now
-		entry.storedBytes = nil
+		c.unassignStoredSizes(entry)
 	}
 	entry.route = &wire.Route{Shard: descriptor, LeaderNodeId: entry.route.LeaderNodeId, Term: entry.route.Term}
 	entry.move.ObserveDescriptor(descriptor, now)

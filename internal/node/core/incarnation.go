@@ -258,6 +258,7 @@ func (c *incarnation) startControl() {
 		LacksThirdNode:     c.node.membership.LacksThirdNode,
 		GetAbsentNodes:     c.node.directory.GetAbsentNodes,
 		OnAbsentNodes:      c.node.membership.LearnAbsentNodes,
+		FullTenants:        c.node.directory,
 		GetDiskSpace:       c.node.encodeDiskSpace,
 		FindFirstTenant:    c.engine.FindFirstTenant,
 		OnUnreachable:      c.node.membership.RequestRefresh,

@@ -10,7 +10,6 @@ import (
 
 	"github.com/driftproof/driftproof/internal/kvclient"
 	"github.com/driftproof/driftproof/internal/testing/history"
-	"github.com/driftproof/driftproof/internal/testing/knownissue"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -63,10 +62,10 @@ func TestStoredQuotaRefusesOnlyNewPutsUntilCleanup(t *testing.T) {
 	})
 }
 
-func TestFullTenantIsRefusedAfterASplit(t *testing.T) {
-	var acceptedCount int
+// requireRefusalAfter requires that a full tenant's puts are refused for 5 s after change, and accepted once its keys are gone.
+func requireRefusalAfter(t *testing.T, change func(c *Cluster, client *Client, tenant kvclient.TenantInfo)) {
 	runScenario(t, Config{}, func(c *Cluster) {
-		client, tenant, _ := createQuotaTenant(c)
+		client, tenant, keys := createQuotaTenant(c)
 		setQuota(client, tenant, kvclient.LimitChange{StoredBytes: new(uint64(15 * quotaValueBytes))})
 		countAcceptedPuts := func() (count int) {
 			for range 50 {
@@ -78,11 +77,33 @@ func TestFullTenantIsRefusedAfterASplit(t *testing.T) {
 			return count
 		}
 		c.WaitUntil("puts are refused", func() bool { return countAcceptedPuts() == 0 })
-		require.Zero(c, countAcceptedPuts(), "puts accepted before the split")
-		client.MustSplit(tenant.ID, "a5")
-		acceptedCount = countAcceptedPuts()
+		require.Zero(c, countAcceptedPuts(), "puts accepted before the change")
+		change(c, client, tenant)
+		require.Zero(c, countAcceptedPuts(), "puts accepted after the change")
+		for _, key := range keys {
+			require.Equal(c, wire.Code_CODE_OK, client.Write(tenant, key, Write{IsDelete: true}).Code)
+		}
+		c.WaitUntil("cleanup frees the quota", func() bool { return countAcceptedPuts() > 0 })
 	})
-	require.Zero(knownissue.ExpectFailure(t), acceptedCount, "puts accepted after the split")
+}
+
+func TestFullTenantIsRefusedAfterASplit(t *testing.T) {
+	requireRefusalAfter(t, func(_ *Cluster, client *Client, tenant kvclient.TenantInfo) { client.MustSplit(tenant.ID, "a5") })
+}
+
+func TestFullTenantIsRefusedAfterAMerge(t *testing.T) {
+	requireRefusalAfter(t, func(_ *Cluster, client *Client, tenant kvclient.TenantInfo) { client.MustMerge(tenant.ID, "a", "z") })
+}
+
+func TestFullTenantIsRefusedAfterARestartOfAllNodes(t *testing.T) {
+	requireRefusalAfter(t, func(c *Cluster, _ *Client, _ kvclient.TenantInfo) {
+		for _, node := range c.Nodes {
+			node.Crash()
+		}
+		for _, node := range c.Nodes {
+			node.Start()
+		}
+	})
 }
 
 func TestStoredBytesCountOnceThroughChangesOfLeadersAndShards(t *testing.T) {
