@@ -13,6 +13,9 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
+// elementBytes is the memory of a decoded element of a batch or a transaction, with its step or result, apart from its key and value.
+const elementBytes = 384
+
 // callMemory is one HTTP or gRPC call's part of the account, from before its request is read until its response is sent. It implements kvclient.Reservation.
 type callMemory struct {
 	account *admission.Account
@@ -54,12 +57,20 @@ func (m *callMemory) setTenant(name string) {
 	}
 }
 
-// reserveBase precedes Reserve.
+// reserveBase precedes the call's execution.
 func (m *callMemory) reserveBase(byteCount int64) error {
-	if m.baseBytes = byteCount; !m.small.TryResize(byteCount) {
+	if m.baseBytes = byteCount; !m.small.TryResize(byteCount + m.smallBytes) {
 		return m.small.DescribeShortage(byteCount)
 	}
 	return nil
+}
+
+// measureDecoded returns the memory of a request with dataBytes in elementCount elements, or 0 if the charge for a large request covers it.
+func (m *callMemory) measureDecoded(dataBytes, elementCount int) int64 {
+	if m.hasLargeRequest {
+		return 0
+	}
+	return int64(dataBytes + elementCount*elementBytes)
 }
 
 // Reserve never waits, because calls that each hold a part of their results would deadlock.

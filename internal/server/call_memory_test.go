@@ -1,9 +1,13 @@
 package server
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
+	"net/http"
+	"net/http/httptest"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -240,4 +244,47 @@ func TestQueuedReadsFetchEachLargeValueOnce(t *testing.T) {
 		time.Sleep(time.Minute) // As above.
 		require.EqualValues(t, 4, caller.fetchCount.Load())
 	})
+}
+
+// Each call waits in the cluster with all of its decoded items, so the tenant's share must refuse some.
+func TestSmallCallsAreChargedForTheirElements(t *testing.T) {
+	const callCount = 60
+	request, items := &pb.TransactRequest{Tenant: "t"}, []map[string]any{}
+	for index := range kvclient.MaxBatchLength {
+		key := []byte("stalled" + strings.TrimPrefix(strconv.Itoa(index), "0"))
+		request.Items, items = append(request.Items, &pb.AtomicItem{Key: key, Delete: true}), append(items, map[string]any{"key": key, "delete": true})
+	}
+	body, err := json.Marshal(map[string]any{"items": items})
+	require.NoError(t, err)
+	require.Less(t, len(body), admission.SmallBytes)
+	for _, protocol := range []string{"HTTP", "gRPC"} {
+		caller := &stalledTenantCaller{}
+		config := newCallerConfig(caller)
+		config.Account = admission.NewAccount(admission.MinCapacity)
+		handler, client := NewHTTPHandler(config), pb.NewDriftproofClient(serveGRPC(t, config))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		var calls sync.WaitGroup
+		var refusedCount atomic.Int64
+		for range callCount {
+			calls.Go(func() {
+				if protocol == "gRPC" {
+					if _, err := client.Transact(ctx, request); status.Code(err) == codes.ResourceExhausted {
+						refusedCount.Add(1)
+					}
+					return
+				}
+				recorder := httptest.NewRecorder()
+				handler.ServeHTTP(recorder, httptest.NewRequestWithContext(ctx, "POST", "/v1/tenants/t/transactions?timeout=30s", bytes.NewReader(body)))
+				if recorder.Code == http.StatusTooManyRequests {
+					refusedCount.Add(1)
+				}
+			})
+		}
+		require.Eventually(t, func() bool { return caller.putCount.Load()+refusedCount.Load() >= callCount }, time.Minute, 10*time.Millisecond, protocol)
+		waitingCount := caller.putCount.Load()
+		cancel()
+		calls.Wait()
+		require.Positive(t, waitingCount, protocol)
+		require.Less(t, waitingCount, int64(callCount/2), protocol)
+	}
 }

@@ -82,9 +82,15 @@ func receiveRequest(ctx context.Context, config *Config, memory *callMemory, req
 		return convertToGRPCError(err)
 	}
 	// An empty batch element has 2 bytes on the wire and over 100 in memory, so the length does not bound the decoded size.
-	if wire.CountFields(data) > maxRequestFields {
+	fieldCount := wire.CountFields(data)
+	if fieldCount > maxRequestFields {
 		return convertToGRPCError(wire.Errorf(wire.Code_CODE_TOO_LARGE,
 			"the request has more than %d fields; the limit of a batch is %d", maxRequestFields, kvclient.MaxBatchLength))
+	}
+	if stream == nil {
+		if err := memory.reserveBase(memory.baseBytes + memory.measureDecoded(0, fieldCount)); err != nil {
+			return convertToGRPCError(err)
+		}
 	}
 	if err := wire.DecodeMessage(data, request); err != nil {
 		return convertToGRPCError(wire.InvalidArgumentf("the request is not a valid protobuf message: %v", err))

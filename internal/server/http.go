@@ -178,11 +178,12 @@ func (h *httpHandler) serveRoute(request *http.Request, route *route, in *input,
 	if route.serveLocally != nil {
 		return route.serveLocally(in)
 	}
+	bodyBytes := len(in.body)
 	run := route.decode(in)
 	if in.err != nil {
 		return response{}, in.err
 	}
-	if err := memory.reserveBase(admission.GoroutineBytes); err != nil {
+	if err := memory.reserveBase(admission.GoroutineBytes + memory.measureDecoded(bodyBytes, in.elementCount)); err != nil {
 		return response{}, err
 	}
 	memory.trace.tenant, memory.trace.samplingDuration = in.variables.tenant, in.samplingDuration

@@ -63,6 +63,8 @@ type input struct {
 	err       error
 	// loggedBody is the body of an admin action, which decodeBody does not release.
 	loggedBody []byte
+	// elementCount is set by the decoder of a batch or a transaction.
+	elementCount int
 	// samplingDuration is set by a decoder whose operation takes that long by design. It extends the timeout.
 	samplingDuration time.Duration
 }

@@ -86,9 +86,9 @@ func (b *batchArray[T]) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 	return err
 }
 
-// requireBatch fails if the body did not have the field name, or if its array was empty.
+// requireBatch sets elementCount. It fails if the body did not have the field name, or if its array was empty.
 func (in *input) requireBatch(name string, length int) {
-	if length == 0 {
+	if in.elementCount = length; length == 0 {
 		in.failf("request body: field %s is absent or empty, expected an array of 1 to %d elements", name, kvclient.MaxBatchLength)
 	}
 }

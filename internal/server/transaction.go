@@ -58,6 +58,7 @@ func decodeTransact(in *input) operation {
 		Items         batchArray[jsonItem] `json:"items"`
 	}
 	in.decodeBody(&body)
+	in.elementCount = len(body.ReadKeys) + len(body.ReadRanges) + len(body.Items)
 	transaction := &kvclient.Transaction{
 		ReadTimestamp: body.ReadTimestamp, ReadKeys: body.ReadKeys, Items: in.decodeItems(body.Items), IdempotencyKey: in.getIdempotencyKey(),
 	}

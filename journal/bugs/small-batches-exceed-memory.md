@@ -1,0 +1,11 @@
+# Small calls with many items exceeded `--memory`
+
+Found by an independent model, also in `4d6a9338`. One tenant sent 3,500 HTTP transactions of 1,000 items and 50 KB each, which waited for a shard. A node with `--memory 1GiB` reached 1,499 MiB, and refused none. Plain overload gave 1,198 MiB, and gRPC 1,446.
+
+**Cause.** A call of up to 64 KiB was charged 8 KiB over HTTP, and its encoded size over gRPC. Its decoded items took about 280 KiB more, until it ended.
+
+**Fix.** Such a call is charged its body, and 384 bytes for each element. The same run then peaked at 537 MiB. A larger call already has a charge of three times its size.
+
+**Test.** `TestSmallCallsAreChargedForTheirElements`.
+
+**Cost.** Small calls do not wait for memory. At 1GiB, a tenant's calls of 1,000 items get `overloaded` while about 130 others are in progress on that node.
