@@ -313,7 +313,9 @@ type RestoreProgress struct {
 	// The last error that is being retried, or empty.
 	Warning string `protobuf:"bytes,9,opt,name=warning,proto3" json:"warning,omitempty"`
 	// That of the tenant with tenant_id, once it has its name.
-	CreatedAt     uint64 `protobuf:"fixed64,10,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
+	CreatedAt uint64 `protobuf:"fixed64,10,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
+	// The timestamp at which a rollback has fenced the earlier ones, or 0.
+	FirstFence    uint64 `protobuf:"fixed64,11,opt,name=first_fence,json=firstFence,proto3" json:"first_fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -414,6 +416,13 @@ func (x *RestoreProgress) GetWarning() string {
 func (x *RestoreProgress) GetCreatedAt() uint64 {
 	if x != nil {
 		return x.CreatedAt
+	}
+	return 0
+}
+
+func (x *RestoreProgress) GetFirstFence() uint64 {
+	if x != nil {
+		return x.FirstFence
 	}
 	return 0
 }
@@ -1011,7 +1020,7 @@ const file_internal_wire_restore_proto_rawDesc = "" +
 	"\frecord_count\x18\x01 \x01(\x04R\vrecordCount\x12\x1d\n" +
 	"\n" +
 	"byte_count\x18\x02 \x01(\x04R\tbyteCount\x12\x1c\n" +
-	"\ttimestamp\x18\x03 \x01(\x06R\ttimestamp\"\xfe\x02\n" +
+	"\ttimestamp\x18\x03 \x01(\x06R\ttimestamp\"\x9f\x03\n" +
 	"\x0fRestoreProgress\x12:\n" +
 	"\x05phase\x18\x01 \x01(\x0e2$.driftproof.internal.v1.RestorePhaseR\x05phase\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x06R\x02at\x12\x1b\n" +
@@ -1026,7 +1035,9 @@ const file_internal_wire_restore_proto_rawDesc = "" +
 	"\awarning\x18\t \x01(\tR\awarning\x12\x1d\n" +
 	"\n" +
 	"created_at\x18\n" +
-	" \x01(\x06R\tcreatedAt\"\xe6\x03\n" +
+	" \x01(\x06R\tcreatedAt\x12\x1f\n" +
+	"\vfirst_fence\x18\v \x01(\x06R\n" +
+	"firstFence\"\xe6\x03\n" +
 	"\n" +
 	"RestoreJob\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +

@@ -78,6 +78,7 @@ func (m *RestoreProgress) CloneVT() *RestoreProgress {
 	r.Totals = m.Totals.CloneVT()
 	r.Warning = m.Warning
 	r.CreatedAt = m.CreatedAt
+	r.FirstFence = m.FirstFence
 	if rhs := m.CompletedTasks; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -461,6 +462,12 @@ func (m *RestoreProgress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FirstFence != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FirstFence))
+		i--
+		dAtA[i] = 0x59
 	}
 	if m.CreatedAt != 0 {
 		i -= 8
@@ -1149,6 +1156,9 @@ func (m *RestoreProgress) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.CreatedAt != 0 {
+		n += 9
+	}
+	if m.FirstFence != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
@@ -1922,6 +1932,16 @@ func (m *RestoreProgress) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.CreatedAt = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 11:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstFence", wireType)
+			}
+			m.FirstFence = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FirstFence = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
@@ -3826,6 +3846,16 @@ func (m *RestoreProgress) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.CreatedAt = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 11:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstFence", wireType)
+			}
+			m.FirstFence = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FirstFence = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex

@@ -11,6 +11,7 @@ package restore
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -70,10 +71,10 @@ func (r *Run) beginRollback(ctx context.Context) error {
 		return nil
 	}
 	id, err := r.findRollbackTarget(ctx)
-	tenant, firstFence := keyspace.TenantID(id), hlc.Max
+	tenant := keyspace.TenantID(id)
 	// The progress names the tenant once it is held, and a new fence would then end this rollback too.
 	if err == nil && progress.TenantId == 0 {
-		firstFence, err = r.fenceEarlierRollbacks(ctx, tenant)
+		err = r.fenceEarlierRollbacks(ctx, tenant)
 	}
 	if err != nil {
 		return err
@@ -85,7 +86,7 @@ func (r *Run) beginRollback(ctx context.Context) error {
 	switch previous, err := r.fenceRollbacks(ctx, tenant, startedAt); {
 	case err != nil:
 		return err
-	case previous >= firstFence:
+	case previous >= cmp.Or(hlc.Timestamp(r.GetProgress().FirstFence), hlc.Max): // A controller of cluster version 4 has saved none.
 		return wire.Errorf(wire.Code_CODE_CONDITION_FAILED, "another rollback of tenant %q has started at the same time", r.config.Options.Tenant)
 	}
 	r.updateProgress(func(progress *wire.RestoreProgress) { progress.TenantId, progress.StartedAt = id, uint64(startedAt) })
@@ -93,17 +94,18 @@ func (r *Run) beginRollback(ctx context.Context) error {
 	return r.saveProgress(ctx)
 }
 
-// fenceEarlierRollbacks returns the fence. By step 3, a rollback that has written anything started below the timestamps of all shards.
-func (r *Run) fenceEarlierRollbacks(ctx context.Context, tenant keyspace.TenantID) (hlc.Timestamp, error) {
+// fenceEarlierRollbacks saves the fence in the progress. By step 3, a rollback that has written anything started below the timestamps of all shards.
+func (r *Run) fenceEarlierRollbacks(ctx context.Context, tenant keyspace.TenantID) error {
 	err := r.call(ctx, func(ctx context.Context) error { return r.config.Session.ObserveTenant(ctx, tenant) })
 	before := r.config.Session.Timestamp()
+	r.updateProgress(func(progress *wire.RestoreProgress) { progress.FirstFence = uint64(before) })
 	if err == nil { // A deposed controller fails here, so no successor has started this rollback below before.
 		err = r.saveProgress(ctx)
 	}
 	if err == nil {
 		_, err = r.fenceRollbacks(ctx, tenant, before)
 	}
-	return before, err
+	return err
 }
 
 func (r *Run) fenceRollbacks(ctx context.Context, tenant keyspace.TenantID, before hlc.Timestamp) (previous hlc.Timestamp, err error) {

@@ -370,6 +370,38 @@ func TestRollbackYieldsToOneWithTheSameStartTimestamp(t *testing.T) {
 	checkRollbackYields(t, true)
 }
 
+// The controller fails after it has held the tenant, so its successor must know the first fence.
+func TestResumedRollbackYieldsToOneThatStartedAtTheSameTime(t *testing.T) {
+	runScenario(t, Config{}, func(c *Cluster) {
+		client, expected, _ := startRollbackScenario(c)
+		ctx, runner := context.Background(), restore.Node{Runtime: &c.driver, Logger: slog.New(slog.DiscardHandler)}
+		source := &restore.Source{Plan: archive.Plan{ClusterID: "source"}, Catalog: archive.Catalog{Tenants: []*wire.Tenant{{Id: 1, Name: "acme"}}}}
+		var first *restore.Run
+		var saved *wire.RestoreProgress
+		config := restore.Config{
+			Target: loading.Target{Caller: runner, Session: client.session, Runtime: &c.driver}, Options: &wire.RestoreOptions{Tenant: "acme", InPlace: true},
+			Save: func(context.Context) error {
+				saved = first.GetProgress()
+				return nil
+			},
+			Hold: func(context.Context, keyspace.TenantID) (hlc.Timestamp, error) {
+				return 0, wire.Errorf(wire.Code_CODE_CONDITION_FAILED, "deposed")
+			},
+		}
+		first = restore.NewRun(config, nil)
+		require.ErrorContains(c, first.Restore(ctx, source), "deposed")
+		start := client.session.Timestamp() + 1
+		_, err := client.session.FenceRollbacks(ctx, 1, 7, start)
+		require.NoError(c, err)
+
+		saved.TenantId = 1
+		config.Hold = func(context.Context, keyspace.TenantID) (hlc.Timestamp, error) { return start, nil }
+		require.ErrorContains(c, restore.NewRun(config, saved).Restore(ctx, source), "has started at the same time")
+		expected[0].Digest = history.ComputeDigest([]byte("client"))
+		client.requireRestoredContent(expected)
+	})
+}
+
 func checkRollbackYields(t *testing.T, hasSameStart bool) {
 	runScenario(t, Config{}, func(c *Cluster) {
 		client, expected, _ := startRollbackScenario(c)
