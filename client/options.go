@@ -71,7 +71,7 @@ func IfAbsent() WriteOption { return WriteOption{ifAbsent: true} }
 
 // IdempotencyKey makes a repeat of the write, from any client, return the first result. It is scoped to
 // the tenant ID and the key, and is remembered for at least the retention period. Reusing it for another
-// value, operation or [ExpiresAt], with a longer [TTL], or with a condition that would have given another result, fails with [ErrInvalidArgument].
+// value, operation, [ExpiresAt] or [TTL], or with a condition that would have given another result, fails with [ErrInvalidArgument].
 // An empty key has no effect. The client's own retries are exactly-once without it.
 func IdempotencyKey(key string) WriteOption { return WriteOption{idempotencyKey: key} }
 

@@ -84,6 +84,9 @@ func (e *evaluator) hasSameContent(call *Call, record mvcc.RetryRecord) (bool, e
 	if hasHeld, err := e.hasConditionHeld(call.tenant(), request.Key, request.Condition, request.ExpectedTimestamp, record.Timestamp); !hasHeld {
 		return false, err
 	}
+	if record.ContentHash != 0 && record.ContentHash != request.Expiry.GetTtlMs() {
+		return false, nil
+	}
 	version, isPut, err := e.findVersion(call.tenant(), request.Key, record.Timestamp)
 	if request.Operation == wire.Operation_OPERATION_DELETE {
 		return !isPut, err
@@ -114,7 +117,7 @@ func appendExpiry(fields []byte, expiry *wire.Expiry) []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(fields, expiry.TtlMs), expiry.Timestamp)
 }
 
-// satisfiesExpiry reports whether a put with expiry could have stored version. The start of a TTL is not stored, so a longer one satisfies it.
+// satisfiesExpiry reports whether a put with expiry could have stored version. A TTL may have started after its version.
 func satisfiesExpiry(version mvcc.Version, expiry *wire.Expiry) bool {
 	if expiry.GetTtlMs() != 0 {
 		return version.ExpiresAt.Sub(version.Timestamp) >= expiry.GetTTL()

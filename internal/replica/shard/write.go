@@ -219,6 +219,9 @@ func (r *Replica) evaluateMutations(call *Call, p *proposal, timestamp hlc.Times
 	response := refusal
 	if refusal == nil {
 		response, write.mutation.ExpiresAt = &wire.Response{}, r.computeExpiry(request.Expiry, timestamp)
+		if write.mutation.RecordRetry {
+			write.mutation.ContentHash = request.Expiry.GetTtlMs() // The version has the rest of the content, but not the start of a TTL.
+		}
 	} else {
 		// Recording a retry's refusal keeps a delayed earlier attempt from succeeding afterwards.
 		write.mutation.Kind, write.mutation.Value = wire.MutationKind_MUTATION_KIND_REJECTED, nil

@@ -27,7 +27,7 @@ type Version struct {
 type RetryRecord struct {
 	Timestamp       hlc.Timestamp
 	ConditionFailed bool
-	// ContentHash identifies a write that left no version because its condition failed.
+	// ContentHash identifies the content of a write that its version does not show, such as a TTL.
 	// It is 0 in all other records, and in those stored without one.
 	ContentHash uint64
 }

@@ -224,7 +224,7 @@ func TestRepeatedPutKeepsItsFirstExpiry(t *testing.T) {
 		require.Equal(c, first.Timestamp, client.Write(tenant, "key", write).Timestamp)
 		require.Equal(c, wire.Code_CODE_KEY_NOT_FOUND, client.Get(tenant, "key", Read{}).Code, "a repeat has re-created an expired key")
 
-		for _, other := range []Write{{}, {TTL: time.Hour}, {ExpiresAt: first.Timestamp}} {
+		for _, other := range []Write{{}, {TTL: time.Hour}, {TTL: time.Second}, {ExpiresAt: first.Timestamp}} {
 			other.IdempotencyID = write.IdempotencyID
 			_, request := client.prepareWrite(tenant, "key", other)
 			_, err := client.openTenant(tenant).Write(context.Background(), request)
