@@ -31,7 +31,7 @@ func TestMultiGetAboveTheRateLimitContinuesWhileItProgresses(t *testing.T) {
 			putValue(t, tenant, "299", "last")
 			cluster.intercept = func(request *wire.Request) *wire.Response {
 				if request.Operation == wire.Operation_OPERATION_GET && !test.limiter.Allow() {
-					return wire.Refusef(wire.Code_CODE_OVERLOADED, "the tenant is over its rate limit")
+					return &wire.Response{Code: wire.Code_CODE_OVERLOADED, Message: "the tenant is over its rate limit", IsOverLimit: true}
 				}
 				return nil
 			}
@@ -53,7 +53,7 @@ func TestMultiGetRepeatsKeyChecksThatTheRateLimitRefuses(t *testing.T) {
 		cluster.splitShard(info.ID, "b")
 		cluster.intercept = func(request *wire.Request) *wire.Response {
 			if request.IsRateLimited() && !limiter.Allow() {
-				return wire.Refusef(wire.Code_CODE_OVERLOADED, "the tenant is over its rate limit")
+				return &wire.Response{Code: wire.Code_CODE_OVERLOADED, Message: "the tenant is over its rate limit", IsOverLimit: true}
 			}
 			return nil
 		}

@@ -29,7 +29,7 @@ func testScanUnderARateLimit(t *testing.T) {
 			return nil
 		}
 		if tokenCount--; tokenCount < 0 {
-			return wire.Refusef(wire.Code_CODE_OVERLOADED, "the tenant is over its rate limit")
+			return &wire.Response{Code: wire.Code_CODE_OVERLOADED, Message: "the tenant is over its rate limit", IsOverLimit: true}
 		}
 		return nil
 	}

@@ -406,6 +406,7 @@ func (m *Response) CloneVT() *Response {
 	r.HasWriteLocks = m.HasWriteLocks
 	r.IsLockTimeout = m.IsLockTimeout
 	r.IsShed = m.IsShed
+	r.IsOverLimit = m.IsOverLimit
 	r.Slow = m.Slow.CloneVT()
 	if rhs := m.Value; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -1850,6 +1851,18 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe2
 	}
+	if m.IsOverLimit {
+		i--
+		if m.IsOverLimit {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.IsShed {
 		i--
 		if m.IsShed {
@@ -3072,6 +3085,9 @@ func (m *Response) SizeVT() (n int) {
 		n += 3
 	}
 	if m.IsShed {
+		n += 3
+	}
+	if m.IsOverLimit {
 		n += 3
 	}
 	if m.Slow != nil {
@@ -6745,6 +6761,26 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsShed = bool(v != 0)
+		case 504:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOverLimit", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsOverLimit = bool(v != 0)
 		case 700:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Slow", wireType)
@@ -11112,6 +11148,26 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsShed = bool(v != 0)
+		case 504:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOverLimit", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsOverLimit = bool(v != 0)
 		case 700:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Slow", wireType)

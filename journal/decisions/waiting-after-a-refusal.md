@@ -51,6 +51,6 @@ At 220,000 a second without the busy loops, the generator's four cores were the 
 
 - An overload now begins with seconds of latency instead of refusals, and the caller holds those calls' memory. In the runs above, the median was back below 200 ms after 6 to 7 s.
 - A refusal under sustained overload takes 50 to 70 ms, and a generator in that state used 1.7 times the CPU time.
-- A shed prepare of a transaction, or a write above 256 KiB, still fails at once.
+- A write above 256 KiB still fails at once. After a shed prepare, the whole transaction waits.
 - A node of the previous release does not mark its refusals, so they are still returned at once.
 - `bench/run.sh overload` needs a quiet machine, and was not repeated. The [stalls after an overload](../measurements/recovery-from-overload.md) are on the nodes, and are unchanged.

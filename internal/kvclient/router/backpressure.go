@@ -25,7 +25,8 @@ const (
 // A refusal may be due to the tenant's rate limit, so it does not delay the first attempt of a request that is exempt from that.
 type backpressure struct {
 	// slots are indexed by a hash of shard and tenant. Writes have their own, so that a quota of written bytes suppresses no read.
-	slots, writeSlots [1024]suppressionSlot
+	// Transactions have the second half of each, since another of their shards may have refused them.
+	slots, writeSlots [2048]suppressionSlot
 	// mutex serializes the changes of the slots. It precedes that of a suppression.
 	mutex sync.Mutex
 }
@@ -51,7 +52,11 @@ type suppression struct {
 }
 
 func (b *backpressure) getSlot(request *wire.Request) *suppressionSlot {
-	index := (request.ShardId*31 + request.TenantId) % uint64(len(b.slots))
+	const halfLength = uint64(len(b.slots) / 2)
+	index := (request.ShardId*31 + request.TenantId) % halfLength
+	if request.Operation == wire.Operation_OPERATION_TRANSACT {
+		index += halfLength
+	}
 	// safeguard: quota-spares-reads
 	if request.MayStore() {
 		return &b.writeSlots[index]
@@ -105,8 +110,8 @@ func (b *backpressure) recordResponse(request *wire.Request, response *wire.Resp
 		}
 		return nil
 	}
-	// Waiting polls have limits of their own, and a watch backs off by itself.
-	if request.MayWait() || response.IsLockTimeout {
+	// Any other refusal concerns only the request, such as its size or its locked keys. A watch backs off by itself.
+	if (!response.IsShed && !response.IsOverLimit) || request.MayWait() {
 		return nil
 	}
 	// The timestamp of a scan or a multi-get is exempt from rate limits, but waits after it was shed. A prepare must not, since other shards hold its locks.

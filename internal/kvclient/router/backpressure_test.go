@@ -9,7 +9,7 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-var testRefusal = &wire.Response{Code: wire.Code_CODE_OVERLOADED, Message: "cause"}
+var testRefusal = &wire.Response{Code: wire.Code_CODE_OVERLOADED, Message: "cause", IsOverLimit: true}
 
 func TestBackpressureCoversOneShardAndTenantForOnePeriod(t *testing.T) {
 	var b backpressure
@@ -30,6 +30,22 @@ func TestRefusalOfAWaitingPollSuppressesNoWrite(t *testing.T) {
 	var b backpressure
 	now, poll := time.Unix(100, 0), &wire.Request{ShardId: 2, TenantId: 7, Operation: wire.Operation_OPERATION_POLL, Poll: &wire.Poll{WaitMs: 1000}}
 	b.recordResponse(poll, testRefusal, now, func() time.Time { return now })
+	require.Nil(t, b.check(&wire.Request{ShardId: 2, TenantId: 7, Operation: wire.Operation_OPERATION_PUT}, now))
+}
+
+func TestShortageOfMemorySuppressesNoOtherRequest(t *testing.T) {
+	var b backpressure
+	now, put := time.Unix(100, 0), &wire.Request{ShardId: 2, TenantId: 7, Operation: wire.Operation_OPERATION_PUT}
+	b.recordResponse(put, wire.Refusef(wire.Code_CODE_OVERLOADED, "no memory"), now, func() time.Time { return now })
+	require.Nil(t, b.check(put, now))
+}
+
+func TestShedTransactionSuppressesNoPutOfItsPrimaryShard(t *testing.T) {
+	var b backpressure
+	steps := []*wire.TransactionStep{{Operation: wire.Operation_OPERATION_PUT}}
+	now, transaction := time.Unix(100, 0), &wire.Request{ShardId: 2, TenantId: 7, Operation: wire.Operation_OPERATION_TRANSACT, Steps: steps}
+	b.recordResponse(transaction, &wire.Response{Code: wire.Code_CODE_OVERLOADED, IsShed: true}, now, func() time.Time { return now })
+	require.NotNil(t, b.check(transaction, now))
 	require.Nil(t, b.check(&wire.Request{ShardId: 2, TenantId: 7, Operation: wire.Operation_OPERATION_PUT}, now))
 }
 

@@ -62,8 +62,10 @@ func (s *Store) reactToLoad() {
 	started, expired := s.scheduler.EndInterval(now, time.Duration(s.syncer.lastLatency.Load()))
 	s.startCalls(markAdmitted(started, now))
 	for _, call := range expired {
-		call.Finish(wire.Refusef(wire.Code_CODE_OVERLOADED,
-			"tenant %d exceeds its share of the node, and the request waited behind its others until the deadline", call.Request.TenantId))
+		refusal := wire.Refusef(wire.Code_CODE_OVERLOADED,
+			"tenant %d exceeds its share of the node, and the request waited behind its others until the deadline", call.Request.TenantId)
+		refusal.IsShed = true
+		call.Finish(refusal)
 	}
 }
 

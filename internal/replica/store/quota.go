@@ -88,7 +88,7 @@ func (b *byteBucket) take(request *wire.Request, stepCount int, now time.Duratio
 	}
 	b.spentBytes, b.usedAt = max(b.spentBytes-rate*max(now-b.usedAt, 0).Seconds(), 0), max(now, b.usedAt)
 	if b.spentBytes >= rate {
-		return wire.Refusef(wire.Code_CODE_OVERLOADED, "the tenant is over its quota of written bytes, of which this node admits %.0f a second", rate)
+		return refuseOverLimit("the tenant is over its quota of written bytes, of which this node admits %.0f a second", rate)
 	}
 	b.spentBytes += float64(byteCount)
 	return nil

@@ -138,8 +138,7 @@ func (b *tokenBucket) take(request *wire.Request, stepCount int, monotonicTime t
 		// Reserved scans take at most half of the refill, so a deficit still ends.
 		b.limiter.ReserveN(b.usedAt, int(min(tokensPerOperation, float64(b.limiter.Limit())*reservedScanInterval.Seconds()/2)))
 	default:
-		return wire.Refusef(wire.Code_CODE_OVERLOADED,
-			"the tenant is over its rate limit, of which this node admits %.4g operations a second", b.limiter.Limit()/tokensPerOperation)
+		return refuseOverLimit("the tenant is over its rate limit, of which this node admits %.4g operations a second", b.limiter.Limit()/tokensPerOperation)
 	}
 	if isScan {
 		b.scannedAt = b.usedAt
@@ -167,4 +166,10 @@ func (s *Store) TakeTenantCounts() map[keyspace.TenantID]uint64 {
 		}
 	}
 	return counts
+}
+
+func refuseOverLimit(format string, arguments ...any) *wire.Response {
+	refusal := wire.Refusef(wire.Code_CODE_OVERLOADED, format, arguments...)
+	refusal.IsOverLimit = true
+	return refusal
 }

@@ -1,0 +1,18 @@
+# A refusal made the client delay or refuse unrelated calls
+
+Found by an independent model, in two forms.
+
+| Trigger, in one shared Go client | Effect on small puts | With a client of their own |
+| --- | --- | --- |
+| 300 puts of 4 MiB that find no memory | 110 of 2,577 failed unsent, with the large put's message. `4d6a9338` has this too | None failed |
+| Transactions across two shards, of which the other is overloaded | A median of 174 to 439 ms, and up to 1,033 of 5,301 failed. A regression, since prepares can now be shed | 18 to 40 ms, and none failed |
+
+**Cause.** Every `overloaded` suppressed the tenant's requests to the addressed shard, unless it was listed as an exception. Any refusal that was not marked as shed counted as a rate limit.
+
+**Fix.** The default is reversed: only a refusal that is marked as shed, or as above a tenant's limit, suppresses anything. Transactions have suppressions of their own.
+
+**Rejected.** Queueing a transaction at the shard that has refused its prepare: the turns of that shard are earned by its answers, which the client does not see. Not waiting after a shed prepare: a short stall would fail transactions again.
+
+**Tests.** `TestShortageOfMemorySuppressesNoOtherRequest` and `TestShedTransactionSuppressesNoPutOfItsPrimaryShard`.
+
+**Cost.** A node of `4d6a9338` marks no refusal, so during an upgrade it must refuse each excess request itself. A tenant's other transactions with the same primary shard still share the queue.
