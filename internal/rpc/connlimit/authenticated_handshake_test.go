@@ -1,6 +1,7 @@
 package connlimit
 
 import (
+	"context"
 	"net/netip"
 	"sync"
 	"sync/atomic"
@@ -10,15 +11,13 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/driftproof/driftproof/internal/testing/knownissue"
 )
 
 // connectClient waits as a new connection of owner does, and returns for how long.
 func connectClient(t *testing.T, limiter *Limiter, host netip.Addr, owner any) time.Duration {
 	startedAt := time.Now()
-	assert.NoError(t, limiter.handshakes.awaitTurn(host, nil))
-	time.Sleep(limiter.attributeHandshake(owner))
+	assert.NoError(t, limiter.awaitHandshakeTurn(host, nil))
+	time.Sleep(limiter.attributeHandshake(host, owner))
 	return time.Since(startedAt)
 }
 
@@ -58,9 +57,9 @@ func startLargeFleet(t *testing.T, limiter *Limiter) *atomic.Int64 {
 		host := netip.AddrFrom4([4]byte{198, 18, byte(index >> 8), byte(index)})
 		clients.Go(func() {
 			for time.Sleep(time.Duration(index) * time.Millisecond); t.Context().Err() == nil; time.Sleep(time.Second) {
-				if limiter.handshakes.awaitTurn(host, nil) == nil {
+				if limiter.awaitHandshakeTurn(host, nil) == nil {
 					connectionCount.Add(1)
-					time.Sleep(limiter.attributeHandshake("fleet"))
+					time.Sleep(limiter.attributeHandshake(host, "fleet"))
 				}
 			}
 		})
@@ -88,13 +87,45 @@ func TestHandshakesOfALargeFleetAreLimited(t *testing.T) {
 		connectionCount := startLargeFleet(t, &Limiter{handshakes: newHandshakeLimiter(1)})
 		time.Sleep(duration)
 		maxCount := int64((ownerBurst+duration)/time.Second) * (ownerRateFactor + 1) * handshakesPerCore
-		require.LessOrEqual(knownissue.ExpectFailure(t), connectionCount.Load(), maxCount, "handshakes, against the owner's rate plus the anonymous one")
+		require.LessOrEqual(t, connectionCount.Load(), maxCount, "handshakes, against the owner's rate plus the anonymous one")
+	})
+}
+
+func TestOtherOwnerConnectsFromTheHostOfALargeFleet(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter := &Limiter{handshakes: newHandshakeLimiter(1)}
+		var clients sync.WaitGroup
+		t.Cleanup(clients.Wait)
+		for index := range 1000 {
+			clients.Go(func() {
+				for time.Sleep(time.Duration(index) * time.Millisecond); t.Context().Err() == nil; time.Sleep(time.Second) {
+					if limiter.awaitHandshakeTurn(floodingHost, nil) == nil {
+						time.Sleep(limiter.attributeHandshake(floodingHost, "fleet"))
+					}
+				}
+			})
+		}
+		time.Sleep(20 * time.Second)
+		// The first connection is like one of the fleet's, so it takes several attempts.
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		for attemptError := errHandshakeRate; attemptError != nil; {
+			require.NoError(t, ctx.Err())
+			attempt, cancel := context.WithTimeout(ctx, 200*time.Millisecond)
+			attemptError = limiter.awaitHandshakeTurn(floodingHost, attempt.Done())
+			cancel()
+		}
+		require.Zero(t, limiter.attributeHandshake(floodingHost, "other"))
+		time.Sleep(time.Minute)
+		require.Zero(t, connectClient(t, limiter, floodingHost, "other"), "delay at a shared host")
 	})
 }
 
 func TestFirstRequestWaitsAboveTheRateOfItsOwner(t *testing.T) {
 	f := startFixture(t, 4)
 	f.handshakes.admitHourly() // One handshake exceeds both bursts.
+	// At a shared host, only the first request can wait.
+	f.ownerQueues.recordOwner(netip.MustParseAddr("127.0.0.1"), "other")
 	for _, minDelay := range []time.Duration{0, maxOwnerDelay, maxOwnerDelay} {
 		connection := f.acceptConnection()
 		require.NoError(t, connection.AwaitHandshake())

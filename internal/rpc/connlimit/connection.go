@@ -66,7 +66,7 @@ func (c *Connection) AwaitHandshake() error {
 	}
 	c.isAwaitingTurn.Store(true)
 	defer c.isAwaitingTurn.Store(false)
-	err := c.limiter.handshakes.awaitTurn(c.getHost(), c.aborted)
+	err := c.limiter.awaitHandshakeTurn(c.getHost(), c.aborted)
 	if err == nil && c.isClosedByCaller() { // Its key exchange would only delay the live waiters.
 		c.limiter.handshakes.refundTurn()
 		err = net.ErrClosed
@@ -106,7 +106,7 @@ func (c *Connection) BeginRequest(class Class, owner any) error {
 	if c.hasHandshakeTurn.Swap(false) {
 		c.recordHandshakeSuccess()
 		c.limiter.handshakes.recordHost(c.getHost(), class)
-		delay = c.limiter.attributeHandshake(owner)
+		delay = c.limiter.attributeHandshake(c.getHost(), owner)
 	}
 	if owner == nil {
 		owner = c.getHost()

@@ -82,9 +82,13 @@ type hostQueue struct {
 }
 
 func newHandshakeLimiter(coreCount int) *handshakeLimiter {
-	interval := time.Second / time.Duration(handshakesPerCore*coreCount)
+	return newHandshakeQueue(time.Second/time.Duration(handshakesPerCore*coreCount), handshakeBurst)
+}
+
+// newHandshakeQueue takes the arguments of newTokenBucket.
+func newHandshakeQueue(interval, burst time.Duration) *handshakeLimiter {
 	return &handshakeLimiter{
-		interval: interval, tokens: newTokenBucket(interval, handshakeBurst), queues: map[netip.Addr]*hostQueue{}, hosts: map[netip.Addr]hostRecord{},
+		interval: interval, tokens: newTokenBucket(interval, burst), queues: map[netip.Addr]*hostQueue{}, hosts: map[netip.Addr]hostRecord{},
 		failures: map[netip.Addr]handshakeFailures{},
 	}
 }
@@ -138,6 +142,12 @@ func (l *handshakeLimiter) recordHost(host netip.Addr, class Class) {
 	if l.hosts[host].class != Peer {
 		l.hosts[host] = hostRecord{class: class, recordedAt: time.Now()}
 	}
+}
+
+func (l *handshakeLimiter) getHostClass(host netip.Addr) Class {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.hosts[host].class
 }
 
 func (l *handshakeLimiter) recordFailure(host netip.Addr) {

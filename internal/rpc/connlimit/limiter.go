@@ -68,6 +68,7 @@ type Limiter struct {
 	handshakePeriod time.Duration
 	handshakes      *handshakeLimiter
 	ownerRates      ratelimit.Buckets[any]
+	ownerQueues     ownerQueues
 	// unansweredBytes is the sum of the charges of TryChargeUnanswered.
 	unansweredBytes atomic.Int64
 
