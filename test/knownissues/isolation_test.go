@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -105,60 +106,82 @@ func (f *fixture) gatherLeaders(small *client.Tenant) {
 	moveLeader(f.tenant.Info().ID, "a", 2)
 }
 
-// With -v this also reports the latencies of the small tenant, whose goal is a p99 of 20 ms.
+// floodSpec describes callers that repeat one call.
+type floodSpec struct {
+	name        string
+	callerCount int
+	call        tenantCall
+}
+
+const floodMemoryMiB = 1024
+
+func startFloodFixture(t *testing.T) *fixture {
+	return startFixture(t, localcluster.Config{IsSecure: true, Memory: fmt.Sprint(floodMemoryMiB, "MiB"), Retention: 5 * time.Second, GCInterval: time.Second})
+}
+
+// requireIsolation runs flood on flooding, which is a handle of f.tenant, beside each kind of request of a small tenant. With -v it reports their latencies, whose goal is a p99 of 20 ms.
+func (f *fixture) requireIsolation(flood floodSpec, flooding *client.Tenant) {
+	const duration = 15 * time.Second
+	t := f.t
+	small, err := f.connectClient().CreateTenant(makeContext(t, harness.WaitTimeout), "small")
+	require.NoError(t, err)
+	loadTenant(t, small, 10)
+	loadTenant(t, f.tenant, 50_000)
+	f.gatherLeaders(small)
+	operator, floodContext := f.connectClient(), makeContext(t, duration)
+	revokeToken := func(ctx context.Context, _ *client.Tenant, _ int) error {
+		_, token, err := operator.CreateToken(ctx, client.TokenSpec{Role: client.RoleMonitor})
+		if err != nil {
+			return err
+		}
+		revocation, err := operator.RevokeTokenAndConfirm(ctx, token.ID)
+		assert.Empty(t, revocation.UnconfirmedNodes)
+		return err
+	}
+	var probes sync.WaitGroup
+	for name, call := range map[string]tenantCall{
+		"get": getKey, "put": makePut(100), "scan": scanPage, "transaction": makeTransaction(100), "watch": watchFirstValue, "revocation": revokeToken,
+	} {
+		probes.Go(func() {
+			var latencies []time.Duration
+			for ; floodContext.Err() == nil; time.Sleep(50 * time.Millisecond) {
+				startedAt := time.Now()
+				assert.NoError(t, call(makeContext(t, wire.DefaultTimeout), small, 0), name)
+				latencies = append(latencies, time.Since(startedAt).Round(100*time.Microsecond))
+			}
+			slices.Sort(latencies)
+			t.Logf("%s: median %v, p99 %v", name, latencies[len(latencies)/2], latencies[len(latencies)*99/100])
+		})
+	}
+	var servedCount atomic.Int64
+	var firstError atomic.Pointer[error]
+	runCallers(floodContext, flood.callerCount, func(ctx context.Context, index int) {
+		ctx, cancel := context.WithTimeout(ctx, wire.DefaultTimeout)
+		defer cancel()
+		if err := flood.call(ctx, flooding, index); err == nil {
+			servedCount.Add(1)
+		} else {
+			firstError.CompareAndSwap(nil, &err)
+			time.Sleep(100 * time.Millisecond)
+		}
+	}, nil)
+	probes.Wait()
+	t.Logf("peak resident memory: %d MiB; calls of the flood that succeeded: %d", f.readPeakMiB(), servedCount.Load())
+	if err := firstError.Load(); err != nil {
+		require.Positive(t, servedCount.Load(), "every call of the flood has failed: %v", *err)
+	}
+	require.LessOrEqual(t, f.readPeakMiB(), floodMemoryMiB)
+}
+
 func TestFloodOfOneTenantFailsNoOtherRequest(t *testing.T) {
 	skipUnlessHeavy(t)
-	const memoryMiB, duration = 1024, 15 * time.Second
-	for _, flood := range []struct {
-		name        string
-		callerCount int
-		call        tenantCall
-	}{
+	for _, flood := range []floodSpec{
 		{"nothing", 0, nil}, {"gets", 2000, getKey}, {"puts", 2000, makePut(1 << 10)}, {"large puts", 64, makePut(4 << 20)},
 		{"scans", 2000, scanPage}, {"counts", 2000, countKeys}, {"transactions", 1500, makeTransaction(200 << 10)}, {"watches", 500, watchFirstValue},
 	} {
 		t.Run(flood.name, func(t *testing.T) {
-			f := startFixture(t, localcluster.Config{IsSecure: true, Memory: fmt.Sprint(memoryMiB, "MiB"), Retention: 5 * time.Second, GCInterval: time.Second})
-			small, err := f.connectClient().CreateTenant(makeContext(t, harness.WaitTimeout), "small")
-			require.NoError(t, err)
-			loadTenant(t, small, 10)
-			loadTenant(t, f.tenant, 50_000)
-			f.gatherLeaders(small)
-			operator, floodContext := f.connectClient(), makeContext(t, duration)
-			revokeToken := func(ctx context.Context, _ *client.Tenant, _ int) error {
-				_, token, err := operator.CreateToken(ctx, client.TokenSpec{Role: client.RoleMonitor})
-				if err != nil {
-					return err
-				}
-				revocation, err := operator.RevokeTokenAndConfirm(ctx, token.ID)
-				assert.Empty(t, revocation.UnconfirmedNodes)
-				return err
-			}
-			var probes sync.WaitGroup
-			for name, call := range map[string]tenantCall{
-				"get": getKey, "put": makePut(100), "scan": scanPage, "transaction": makeTransaction(100), "watch": watchFirstValue, "revocation": revokeToken,
-			} {
-				probes.Go(func() {
-					var latencies []time.Duration
-					for ; floodContext.Err() == nil; time.Sleep(50 * time.Millisecond) {
-						startedAt := time.Now()
-						assert.NoError(t, call(makeContext(t, wire.DefaultTimeout), small, 0), name)
-						latencies = append(latencies, time.Since(startedAt).Round(100*time.Microsecond))
-					}
-					slices.Sort(latencies)
-					t.Logf("%s: median %v, p99 %v", name, latencies[len(latencies)/2], latencies[len(latencies)*99/100])
-				})
-			}
-			runCallers(floodContext, flood.callerCount, func(ctx context.Context, index int) {
-				ctx, cancel := context.WithTimeout(ctx, wire.DefaultTimeout)
-				defer cancel()
-				if flood.call(ctx, f.tenant, index) != nil {
-					time.Sleep(100 * time.Millisecond)
-				}
-			}, nil)
-			probes.Wait()
-			t.Logf("peak resident memory: %d MiB", f.readPeakMiB())
-			require.LessOrEqual(t, f.readPeakMiB(), memoryMiB)
+			f := startFloodFixture(t)
+			f.requireIsolation(flood, f.tenant)
 		})
 	}
 }
