@@ -18,4 +18,4 @@ The catalog's log is unchanged, so no reader of it can miss a revocation, and no
 
 **Cost.** An active token takes 309 bytes instead of 292. A removed token is an unknown one: a request with it waits for a read of the catalog, and gets `unavailable` without the catalog.
 
-**Left.** The catalog kept all entries, until it got [a checkpoint](revoked-tokens-in-the-catalog.md). A deleted tenant's tokens stay in memory until they are revoked.
+**Left.** The catalog kept all entries, until it got [a checkpoint](revoked-tokens-in-the-catalog.md).

@@ -27,4 +27,12 @@ Any node does that, from the catalog's own entries, once they are 10 minutes old
 **Cost.** A creation reads the log once more, which is a round trip for the Go client. A repeat of the revocation of a deleted token returns only its ID.
 
 **Left.** Two bits of each token remain. A creation that names no length, as those of earlier releases, stays with its 8 bytes in memory: nothing else tells its repeat from a new token.
-Nothing revokes a deleted tenant's tokens.
+
+## Tokens of deleted tenants
+
+At 50 re-creations an hour with two tokens each, these were the growth: 876,000 tokens and 256 MB on each node a year, which nobody revokes.
+The same task now revokes a token whose tenant has no hold, and did not exist at the safe point or the oldest snapshot of the cluster. The tenant's name must also be free, or another ID's.
+A node stops when anyone else appends to the log, so it delays no operator. Revoking at the deletion would end the exports that still read the tenant.
+
+`TestTokenOfADeletedTenantIsRevokedOnceNothingIsReadable` has eight cases. On three real nodes with an interval of one second, a deleted and a re-created tenant lost their old tokens, and one with a snapshot did after its release.
+Each node scans the tenants' index every 10 to 20 minutes. An old snapshot of the cluster delays all of these revocations.

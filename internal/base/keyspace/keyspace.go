@@ -145,7 +145,7 @@ func TenantIndexSpan() Span {
 }
 
 // TokenLogPrefix starts the keys of CatalogTenant that hold the log of access tokens. The key of
-// entry N continues with N in 8 big-endian bytes, from 1 without a gap.
+// entry N continues with N in 8 big-endian bytes, from 1. Only revoked tokens leave gaps.
 const TokenLogPrefix = "access-token/"
 
 // SafePointKey and RetentionSamplesKey are large keys of CatalogTenant that change with every cleanup. They are read

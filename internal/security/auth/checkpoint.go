@@ -8,6 +8,7 @@ package auth
 //     One that names none is never deleted, because only its hash identifies a delayed repeat.
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/big"
@@ -31,13 +32,16 @@ const (
 // runCheckpoints returns when ctx is done. Every node runs it, and most find that another has done the work.
 func (a *Authenticator) runCheckpoints(ctx context.Context) {
 	for entryCount := uint64(0); sleep(ctx, checkpointInterval+rand.N(checkpointInterval), nil); entryCount = a.table.countEntries() {
-		// The last entries stay, since they show the log's length.
-		target := entryCount - min(entryCount, recentEntryCount)
-		if target <= a.table.getCheckpointSequence() || !a.config.VersionGate.IsActive(clusterversion.Guarded) {
+		if !a.config.VersionGate.IsActive(clusterversion.Guarded) {
 			continue
 		}
-		if err := a.advanceCheckpoint(ctx, target); err != nil && wire.CodeOf(err) != wire.Code_CODE_CONDITION_FAILED && ctx.Err() == nil {
-			a.config.Logger.Warn("cannot delete revoked tokens from the catalog; this will be retried", "error", err)
+		err := a.revokeUnusableTokens(ctx)
+		// The last entries stay, since they show the log's length.
+		if target := entryCount - min(entryCount, recentEntryCount); target > a.table.getCheckpointSequence() {
+			err = cmp.Or(a.advanceCheckpoint(ctx, target), err)
+		}
+		if err != nil && wire.CodeOf(err) != wire.Code_CODE_CONDITION_FAILED && ctx.Err() == nil {
+			a.config.Logger.Warn("cannot delete unusable tokens from the catalog; this will be retried", "error", err)
 		}
 	}
 }

@@ -14,13 +14,19 @@ import (
 type scanFunction func(ctx context.Context, start, end []byte) ([]*wire.Response, error)
 
 func (a *Authenticator) scanLeader(ctx context.Context, start, end []byte) ([]*wire.Response, error) {
+	page, err := a.scanLeaderAt(ctx, start, end, 0)
+	return []*wire.Response{page}, err
+}
+
+// scanLeaderAt reads at the present if at is 0.
+func (a *Authenticator) scanLeaderAt(ctx context.Context, start, end []byte, at uint64) (*wire.Response, error) {
 	if err := a.config.CheckReady(); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
-	page := a.config.Send(ctx, &wire.Request{Operation: wire.Operation_OPERATION_SCAN, TenantId: uint64(keyspace.CatalogTenant), Key: start, EndKey: end})
-	return []*wire.Response{page}, page.Err()
+	page := a.config.Send(ctx, &wire.Request{Operation: wire.Operation_OPERATION_SCAN, TenantId: uint64(keyspace.CatalogTenant), Key: start, EndKey: end, At: at})
+	return page, page.Err()
 }
 
 // scanReplicas needs no majority. Each replica has a prefix of the committed log, so the table is then as if this node had lost the catalog at that entry.
