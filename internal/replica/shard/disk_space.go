@@ -49,7 +49,8 @@ func (d *shardData) MeasureLockedBytes() (byteCount int64) {
 // isTokenCreation takes a write to the catalog.
 func isTokenCreation(request *wire.Request) bool {
 	var entry wire.TokenLogEntry
-	return bytes.HasPrefix(request.Key, []byte(keyspace.TokenLogPrefix)) && entry.UnmarshalVT(request.Value) == nil && entry.Creation != nil
+	return len(request.Steps) > 0 && bytes.HasPrefix(request.Steps[0].Key, []byte(keyspace.TokenLogPrefix)) &&
+		entry.UnmarshalVT(request.Steps[0].Value) == nil && entry.Creation != nil
 }
 
 // delayWrite takes the result of checkSpace, and reports whether it has delayed or refused call.

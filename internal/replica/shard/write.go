@@ -124,7 +124,9 @@ func (r *Replica) evaluate(call *Call, p *proposal, spaceCode wire.Code) error {
 	}
 	switch request.Operation {
 	case wire.Operation_OPERATION_TRANSACTION:
-		return l.evaluator.evaluateCatalogTransaction(call, p, timestamp)
+		if !r.delayWrite(call, spaceCode) {
+			return l.evaluator.evaluateCatalogTransaction(call, p, timestamp)
+		}
 	case wire.Operation_OPERATION_FENCE:
 		r.evaluateFence(call, p, timestamp)
 	case wire.Operation_OPERATION_FENCE_ROLLBACKS:

@@ -16,8 +16,9 @@ func TestCatalogRefusesAdditionsWithoutSpaceForDeletes(t *testing.T) {
 		client, tenant, _ := createTenantWithKey(c)
 		snapshot := mustHoldExactly(client, tenant, 0)
 		appendTokenEntry := func(entry *wire.TokenLogEntry) error {
+			put := &wire.TransactionStep{Operation: wire.Operation_OPERATION_PUT, Key: []byte(keyspace.TokenLogPrefix + "12345678"), Value: wire.Marshal(entry)}
 			return client.Do(&wire.Request{
-				Operation: wire.Operation_OPERATION_PUT, Key: []byte(keyspace.TokenLogPrefix + "12345678"), Value: wire.Marshal(entry), RequestId: []byte("0123456789abcdef"),
+				Operation: wire.Operation_OPERATION_TRANSACTION, Key: put.Key, Steps: []*wire.TransactionStep{put},
 			}).Err()
 		}
 
