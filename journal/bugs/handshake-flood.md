@@ -25,3 +25,10 @@ Starting the 250 ms again at the turn lowered the failures on two cores from 28,
 Evicting no waiter was rejected by calculation: the kernel's backlog would drain at the rate of the turns, here in over 3 s, and a Go client waits 2 s. Before its handshake, nothing distinguishes a valid caller from the flood.
 
 These figures precede the [shorter grace period of a waiter](handshake-waiters-block-accept.md).
+
+**Evicting no waiter** was then built. The marked test passed with 0 failures of 30, against 29, but each connection took 4.7 s. `TestIdleConnectionsBeyondTheDescriptorLimitStopNoService` failed
+without a token: a node answered 503 until the test's deadline. Each ran once, and the change was not kept.
+
+**No order of service has both.** The flood has 460 callers that handshake, and the node has 64 descriptors for unknown ones. It must close the rest before it can tell which is valid, or leave them in the kernel's backlog.
+That is first-in, first-out for all addresses, and drains at the rate of handshakes. Serving it within a peer's 2 s needs 230 handshakes a second on one core, which is above the failed attempt.
+A proof of the token in the client's first message would identify only this project's clients.

@@ -21,6 +21,16 @@ No get failed with the fix. The runs used its first version, so the row of 256 c
 
 **Cost.** The clients of a tenant that open a connection for each request are slowed to that rate.
 
-**Left.** A delay of 500 ms holds only 64 callers for each core to the rate. More make up to two handshakes a second each. A request that a full `client` class refuses has no delay.
-`TestHandshakesOfALargeFleetAreLimited` shows that, and is expected to fail. A longer delay would make Go clients dial again.
-Holding the next handshakes of the fleet's addresses was rejected on paper: behind a proxy, it would keep other tenants from connecting.
+## Large fleets
+
+**Cause.** A delay of 500 ms holds only 64 callers for each core to the rate. More made up to two handshakes a second each. A longer delay would make Go clients dial again, and slows no caller that does not wait for its responses.
+
+**Fix.** An address whose connections of the last day all had one owner waits in that owner's queue before the key exchange. The queue has the owner's rate and burst, and the order of the anonymous one.
+An address of a peer, or of two owners, is exempt. That answers the earlier objection, that holding a proxy's address would keep other tenants out.
+Sending the fleet's addresses to the queue of the refused ones was rejected on paper: it empties the anonymous bucket, which delays everyone.
+
+**Tests.** `TestHandshakesOfALargeFleetAreLimited` and `TestOtherOwnerConnectsFromTheHostOfALargeFleet`. `TestFirstRequestWaitsAboveTheRateOfItsOwner` now uses a shared address, where its delay is still the only limit.
+
+**Cost.** A connection that waits 5 s is closed, where the fleet was only slowed before. The first connection of a second owner from a flooding address can take several attempts.
+
+**Left.** At a shared address, only the delay of 500 ms applies, since nothing names a handshake's owner before its key exchange.

@@ -36,3 +36,13 @@ The test's bound is exactly the rate and the burst, so it would pass by chance. 
 **Loans from the controller** were worked out on paper too. A node would get only the share of its recent demand, and borrow the rest from one bucket on the controller while it holds the request.
 Today's shares overlap for every tenant below its limit, not only at the start, so all growth of a node's load would wait for the catalog. And a share cannot be recalled from a dead or former leader before its next report is due.
 A tenant above half of its limit would then be refused after each transfer of leadership, although a rolling restart must fail no request. Admitting on credit during the round trip avoids the wait, but lets a concurrent flood take a burst on each node again.
+
+**Three more designs** avoid the catalog, and were worked out on paper only.
+
+| Design | Objection |
+| --- | --- |
+| Each node keeps a copy of the whole bucket, and tells the others what it has taken | Nothing waits or is wrongly refused, and the test's sequential writers would be held near the bound. A concurrent flood still takes a burst on each node before the first message, so the bug would remain |
+| A node paces the excess over 1/N instead of refusing it | The burst of 40 takes until the next report, about a second, for a tenant at a sixth of its limit |
+| The leader of the tenant's first shard has the only bucket, and lends batches to the others | Exact, and free for a tenant with one shard. Otherwise each start of load waits for a round trip, and for a timeout while that shard is down. The shares must stay as the fallback, and one shard answers every node |
+
+The last is the one to build, if a second of excess ever matters more than that latency. With no wait at all, no design exists: a concurrent burst of 40 on one node must pass, and three nodes that each see one admit 120.

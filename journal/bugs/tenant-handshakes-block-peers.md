@@ -18,4 +18,4 @@
 **Test.** Without the fix, `TestLargeFleetDelaysNoPeerOrOtherTenant` fails with a delay of 1.6 s for a peer.
 
 **Cost.** A large fleet [exceeds its tenant's rate](handshakes-of-one-token.md) again. `TestHandshakesOfOneTokenAreLimited` asserted that the turn is kept, so the marked `TestHandshakesOfALargeFleetAreLimited` replaces it.
-Charging the excess to the fleet's own addresses might fix both bugs, and was not tried.
+Charging the excess to the fleet's own addresses [later fixed both](handshakes-of-one-token.md#large-fleets).

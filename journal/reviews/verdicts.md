@@ -70,7 +70,7 @@ A *marked* test is [expected to fail](../../docs/testing.md#known-issues). The [
 | One tenant fills the limits of relays and directory requests | [Fixed](../bugs/tenant-fills-relays.md) | `TestOneTenantLeavesRelaysAndDirectoryRequestsToOthers` |
 | Clients with an outdated CA or a revoked token delay new callers | [Fixed](../bugs/outdated-ca-blocks-handshakes.md) | `TestOnlyConsecutiveFailedHandshakesMakeAHostShareItsTurns`. Their first attempts look like anyone's |
 | A flood of TLS handshakes closes valid connections from its address | [Open](../bugs/handshake-flood.md) | Marked: `TestHandshakesCompleteBesideAFloodFromTheirAddress` |
-| Many reconnecting clients of one tenant exceed its rate of handshakes | [Open](../bugs/handshakes-of-one-token.md) | Marked: `TestHandshakesOfALargeFleetAreLimited` |
+| Many reconnecting clients of one tenant exceed its rate of handshakes | [Fixed](../bugs/handshakes-of-one-token.md#large-fleets) | `TestHandshakesOfALargeFleetAreLimited`. At an address that several tenants share, a handshake has no known owner before its key exchange |
 | A flood without credentials fills the budgets of gRPC health calls and of unknown tokens | Impossible | Nothing tells those calls from valid ones. Known tokens use other memory: `TestCallsWithoutATokenLeaveMemoryToOthers`. A node also learns a new token without a lookup |
 | A group of nodes that is cut off accepts a revoked token for up to `--max-token-table-age` | Impossible | No message reaches it, so it can only choose how long to serve. That flag is the choice: `TestCutOffGroupRefusesTokensAtTheMaximumTableAge` |
 | A node certificate can write to an unissued tenant ID or the catalog, or split to a merged shard's ID | Not a bug | A node's key [permits everything](../../docs/security.md), as does an unsecured node. The controller takes a new shard ID from the catalog for each split |

@@ -115,8 +115,8 @@ func (target *floodTarget) listFloods() []floodSpec {
 			return dropResult(tenant.WriteAtomic(ctx, items))
 		}},
 		{"small transactions", 2000, makeTransaction(100)},
-		{"range deletions", 500, func(ctx context.Context, tenant *client.Tenant, _ int) error {
-			return dropResult(tenant.DeleteRange(ctx, client.DeleteRangeQuery{Prefix: []byte("k")}))
+		{"range deletions", 500, func(ctx context.Context, tenant *client.Tenant, index int) error {
+			return dropResult(tenant.DeleteRange(ctx, client.DeleteRangeQuery{Prefix: keys[index]}))
 		}},
 		{"usage", 500, func(ctx context.Context, tenant *client.Tenant, _ int) error { return dropResult(tenant.GetUsage(ctx)) }},
 		{"snapshots", 500, func(ctx context.Context, tenant *client.Tenant, _ int) error {
