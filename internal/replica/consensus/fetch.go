@@ -22,6 +22,9 @@ type Fetch struct {
 	entries   []*raftpb.Entry
 }
 
+// GetBounds returns the index after which the entries start, and their largest size.
+func (f *Fetch) GetBounds() (index uint64, maxBytes int64) { return f.low - 1, maxMessageBytes }
+
 // Run may be called on any task. The log itself reports a failed read, and Raft sends a snapshot in place of truncated entries.
 func (f *Fetch) Run() { f.entries, _ = f.log.Entries(f.low, f.high, maxMessageBytes) }
 
