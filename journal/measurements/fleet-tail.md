@@ -73,6 +73,7 @@ In the 35 s, puts above 50 ms spent 88% of their time in replication. Such gets 
   - A cut-off node's clock check [asks every node](../bugs/returning-zone-connects-to-every-node.md), so the zone opened 41,000 connections in 2 s. The other nodes went from 9 to 149 peers, and from 20,000 to 30,000 segments a second.
   - Leaders send 60 s of log, bounded only for each peer. On 60 machines, with a fiftieth of those connections, the return still raised the p99 to 786 ms for 2 s.
   - Nodes that this slowed handed all their leaderships to the one current successor. The two nodes that shed the most had just gone from 13 to 33 and from 5 to 40 leaderships.
+  - The last two were [fixed later](../bugs/returning-zone-stalls-puts.md), and measured only on one machine.
 - **The median request waits outside the node.** It takes 36 ms at the client and 7.6 ms inside the server, and it took 24 and 7.6 in the earlier run. The tunnel has 37% of the cores, and a runnable thread waits during 59% of the time.
   **That median is worse than before.** Reads at a timestamp had medians from 9 to over 50 ms on load machines with the same load and 2.9 busy cores of 8, which points to their own tunnels, but the queue was not traced. [Seven variants](../decisions/request-path-on-two-cores.md) of the request path did not lower it.
 - **Placement has not come to rest after 220 s.** It copied 100 GiB during `parcel`. In the second rehearsal the p99 fell from 70 to 45 ms as such copies ended. A steady state at this size was not measured.

@@ -81,6 +81,8 @@ type PeerSample struct {
 	// Node identifies the peer. SharedLoad is proportional to the recent requests of this node for shards that the peer could lead instead.
 	Node       uint64
 	SharedLoad float64
+	// IsLagging is set while the peer lacks entries of those shards. The other successor would then get all of them.
+	IsLagging bool
 }
 
 // Status is the health of a node.
@@ -178,7 +180,7 @@ func (s Sample) computeReference(rank int, getValue func(PeerSample) time.Durati
 	}
 	s.Peers = slices.SortedFunc(slices.Values(s.Peers), func(a, b PeerSample) int { return cmp.Compare(b.SharedLoad, a.SharedLoad) })
 	minLoad := s.Peers[successorCount-1].SharedLoad / 2
-	s.Peers = slices.DeleteFunc(s.Peers, func(peer PeerSample) bool { return peer.SharedLoad < minLoad })
+	s.Peers = slices.DeleteFunc(s.Peers, func(peer PeerSample) bool { return peer.SharedLoad < minLoad || peer.IsLagging })
 	return max(reference, s.getRankedValue(0, getValue))
 }
 

@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/cluster/health"
 	"github.com/driftproof/driftproof/internal/replica/consensus"
 )
 
@@ -181,6 +182,30 @@ func (s *backlogScheduler) getPause(node keyspace.NodeID, id keyspace.ShardID) f
 	peer := s.lockPeer(node)
 	defer s.mutex.Unlock()
 	return peer.pauses[id]
+}
+
+// extendGrants renews the grants of ids, whose followers cannot acknowledge entries that wait in the fetchQueue.
+func (s *backlogScheduler) extendGrants(ids []keyspace.ShardID, now time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, peer := range s.peers {
+		for _, id := range ids {
+			if granted, isGranted := peer.grants[id]; isGranted {
+				granted.expiresAt = now + backlogTimeout
+				peer.grants[id] = granted
+			}
+		}
+	}
+}
+
+// markLaggingPeers sets IsLagging for the peers that are receiving a backlog.
+func (s *backlogScheduler) markLaggingPeers(samples []health.PeerSample) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for index := range samples {
+		peer := s.peers[keyspace.NodeID(samples[index].Node)]
+		samples[index].IsLagging = peer != nil && len(peer.grants) > 0
+	}
 }
 
 // removeExpired visits the grants in a fixed order, which the simulator needs.

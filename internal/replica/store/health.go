@@ -82,6 +82,7 @@ func (s *Store) tickHealth(now hlc.Reading, interval time.Duration) {
 		h.sharedLoad.measureLoads(s.registry.visitRequestCounts, s.counters.requests.Load(), now.Monotonic)
 	}
 	h.sharedLoad.setSharedLoads(sample.Peers)
+	s.backlogs.markLaggingPeers(sample.Peers)
 	sample.Loss = s.measureLoss(len(sample.Peers), now.Monotonic)
 	previous, status := h.getStatus(), h.monitor.Update(sample, now.Monotonic)
 	h.status.Store(&status)

@@ -59,15 +59,16 @@ func (w *worker) SendSnapshot(from *shard.Replica, to *wire.Replica) {
 }
 
 func (w *worker) StartFetch(replica *shard.Replica, fetch *consensus.Fetch) {
-	id := replica.Status().Descriptor.ID()
-	w.store.reads.fetchPool.Submit(func() {
+	descriptor := replica.Status().Descriptor
+	byteCount := w.getSlot(descriptor.ID()).log.MeasureSuffix(fetch.GetBounds())
+	w.store.fetches.add(queuedFetch{shard: descriptor, byteCount: byteCount, run: func() {
 		fetch.Run()
-		w.postForReplica(id, func(current *shard.Replica) {
+		w.postForReplica(descriptor.ID(), func(current *shard.Replica) {
 			if current == replica {
 				replica.Member.FinishFetch(fetch)
 			}
 		})
-	})
+	}})
 }
 
 func (w *worker) Post(id keyspace.ShardID, action func()) {

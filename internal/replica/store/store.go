@@ -134,6 +134,7 @@ type Store struct {
 	sender        snapshotSender
 	receiver      snapshotReceiver
 	backlogs      backlogScheduler
+	fetches       *fetchQueue
 	spaceGuard    spaceGuard
 	// inboxEntryBytes is the size of the received entries that no worker has dispatched yet.
 	inboxEntryBytes atomic.Int64
@@ -193,6 +194,7 @@ func Open(config Config) (*Store, error) {
 	s.sender.store, s.receiver.store, s.receiver.flusher = s, s, newSnapshotFlusher(s)
 	s.spaceGuard.store, s.spaceGuard.shortages = s, map[keyspace.ShardID]shortage{}
 	s.pruner = newPruner(s)
+	s.fetches = newFetchQueue(s)
 	s.backlogs = backlogScheduler{
 		capacityBytes: cmp.Or(config.AdmissionBytes, defaultAdmissionBytes) / backlogShareDivisor, peers: map[keyspace.NodeID]*peerBacklogs{},
 		resume: func(response envelope) { s.findWorker(response.shard).resumeFollower(response) },
@@ -241,6 +243,8 @@ func (s *Store) runPeriodically(interval time.Duration, function func()) {
 func (s *Store) runMaintenance() {
 	s.config.Engine.SamplePendingWork()
 	s.sweeper.scheduleCleaning()
+	s.fetches.sampleLoad()
+	s.backlogs.extendGrants(s.fetches.listWaitingShards(), s.ReadMonotonic())
 	s.backlogs.removeExpired(s.ReadMonotonic())
 	s.spaceGuard.removeEndedShortages(0, s.ReadMonotonic())
 	s.pruner.schedulePruning()

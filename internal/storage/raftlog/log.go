@@ -258,6 +258,9 @@ func (l *Log) SyncedSequence() Sequence { return Sequence(l.syncedSequence.Load(
 // Size returns the total size of the segment files, spares included.
 func (l *Log) Size() int64 { return l.size.Load() }
 
+// GetSyncedPosition returns a position that grows by the bytes of each Sync.
+func (l *Log) GetSyncedPosition() int64 { return l.syncedPosition.Load() }
+
 // GetBufferedBytes returns the size of the records that await the next Sync.
 func (l *Log) GetBufferedBytes() int64 {
 	l.mutex.Lock()

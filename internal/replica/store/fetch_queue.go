@@ -1,0 +1,125 @@
+package store
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/base/task"
+	"github.com/driftproof/driftproof/internal/replica/lease"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const (
+	// A busy node fetches catchUpFactor times as fast as its log grows, so a voter and a learner both catch up under any load.
+	catchUpFactor = 3
+	// minCatchUpRate is in bytes a second. A node with fewer than minPacedRequestRate requests a second delays no fetch.
+	minCatchUpRate, minPacedRequestRate = 4 << 20, 200
+	// maxFetchBurstBytes is the most credit that an empty queue keeps.
+	maxFetchBurstBytes = 1 << 20
+	// fetchPollInterval separates the checks of the waiting fetches.
+	fetchPollInterval = 10 * time.Millisecond
+)
+
+// queuedFetch reads byteCount bytes of entries for a lagging follower of shard, and has them sent.
+type queuedFetch struct {
+	shard     *wire.Descriptor
+	byteCount int64
+	run       func()
+}
+
+// fetchQueue paces the entries that this node sends to all its lagging followers. At full speed, the backlog of a
+// returning zone would take the cores, the disk and the network from the requests. It is safe for concurrent use.
+type fetchQueue struct {
+	store   *Store
+	trigger *task.Trigger
+	mutex   sync.Mutex
+	// waiting is oldest first. The first may start while creditBytes is not negative.
+	waiting     []queuedFetch
+	creditBytes int64
+	// creditBytes last grew at creditedAt, when the log was at logPosition.
+	creditedAt  time.Duration
+	logPosition int64
+	// isBusy describes the maintenanceInterval at whose end the node had taken requestCount requests.
+	isBusy       bool
+	requestCount uint64
+}
+
+func newFetchQueue(s *Store) *fetchQueue {
+	q := &fetchQueue{store: s}
+	q.trigger = task.NewTrigger(s.tasks, func() {
+		for s.config.Runtime.Sleep(s.ctx, fetchPollInterval) == nil {
+			if q.startDueFetches() == 0 {
+				return
+			}
+		}
+	})
+	return q
+}
+
+func (q *fetchQueue) add(fetch queuedFetch) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if len(q.waiting) == 0 {
+		q.addCredit()
+		q.creditBytes = min(q.creditBytes, maxFetchBurstBytes)
+	}
+	if !q.startIfDue(fetch, len(q.waiting) == 0) {
+		q.waiting = append(q.waiting, fetch)
+		q.trigger.Fire()
+	}
+}
+
+func (q *fetchQueue) startDueFetches() (waitingCount int) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.addCredit()
+	q.waiting = slices.DeleteFunc(q.waiting, func(fetch queuedFetch) bool { return q.startIfDue(fetch, true) })
+	return len(q.waiting)
+}
+
+// addCredit requires q.mutex.
+func (q *fetchQueue) addCredit() {
+	now, position := q.store.ReadMonotonic(), q.store.config.Log.GetSyncedPosition()
+	q.creditBytes += max(int64((now-q.creditedAt).Seconds()*minCatchUpRate), catchUpFactor*(position-q.logPosition))
+	q.creditedAt, q.logPosition = now, position
+}
+
+// startIfDue requires q.mutex.
+func (q *fetchQueue) startIfDue(fetch queuedFetch, mayUseCredit bool) bool {
+	if q.isBusy && !q.mayBlockCommits(fetch.shard) {
+		if !mayUseCredit || q.creditBytes < 0 {
+			return false
+		}
+		q.creditBytes -= fetch.byteCount
+	}
+	q.store.reads.fetchPool.Submit(fetch.run)
+	return true
+}
+
+// mayBlockCommits reports whether the majority of shard may need a lagging follower, because some voter is down, slow or full.
+func (q *fetchQueue) mayBlockCommits(shard *wire.Descriptor) bool {
+	s := q.store
+	return slices.ContainsFunc(shard.Replicas, func(member *wire.Replica) bool {
+		peer := s.peers.GetView().GetPeer(member.Node())
+		return member.IsVoter() && member.Node() != s.config.Node && (!peer.IsAlive() || peer.SyncLatency > lease.MaxFastSyncLatency || peer.DiskFull)
+	})
+}
+
+// sampleLoad runs in each maintenanceInterval.
+func (q *fetchQueue) sampleLoad() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	requestCount := q.store.counters.requests.Load()
+	q.isBusy, q.requestCount = float64(requestCount-q.requestCount) >= minPacedRequestRate*maintenanceInterval.Seconds(), requestCount
+}
+
+func (q *fetchQueue) listWaitingShards() (ids []keyspace.ShardID) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for _, fetch := range q.waiting {
+		ids = append(ids, fetch.shard.ID())
+	}
+	return ids
+}

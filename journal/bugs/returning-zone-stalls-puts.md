@@ -1,0 +1,42 @@
+# The backlog of a returning zone stalled the puts of the other zones
+
+**Found** in [a run on 432 machines](../measurements/fleet-tail.md#what-stands-in-the-way), and reproduced on three processes. It was not run on a fleet again.
+
+## The backlog
+
+**Symptom.** Two one-core nodes served 4,000 requests a second, half of them puts of 1 KiB, on 24 shards. The third returned after 36 s.
+
+| Build, three alternating runs on a shared machine | The worst second's write p99 during the catch-up, as the bound of its bucket | The catch-up |
+| --- | --- | --- |
+| Before | 262, 262, 262 ms | About 1 s |
+| After | 16, 33, 33 ms | 3 to 4 s |
+
+Other seconds had 8 to 66 ms, and one had 131.
+
+**Cause.** [The budget for each peer](catch-up-memory.md) bounds memory, not the rate. Every leader read and sent the backlogs of all its shards at once.
+
+**Fix.** All evicted entries pass through a [fetch](../decisions/fetching-log-entries.md) of at most 1 MiB, so one queue on each node paces them. Its rate is three times the growth of the node's log, and at least 4 MiB/s.
+A node with under 200 requests a second delays nothing. Nor does a shard with a voter that is down, slow or full, because its commits may need the follower. A waiting fetch starts within 10 ms of that.
+
+**Options that lost.**
+
+- Pacing the grants, on paper: a hot shard's whole backlog follows one grant.
+- One fetch at a time, with a pause after each, also removed the stall in one run. But a serial read of scattered entries from a slow disk could stay below the rate of writes, and a pause of the process looked like an idle node.
+- The spacing of a snapshot's chunks, on paper: it delays nothing at the fleet's 1,850 requests a second.
+
+**Tests.** `TestBusyLeaderPacesABacklogThatNoCommitNeeds` and `TestPacedFollowerCatchesUpWithHeavyWrites`.
+
+**Cost.** A returning node under load is current and ready later. By calculation, that is by up to half of its absence if one node leads everything, and by about a fifth if two share the leaderships. Requests take no new step.
+
+## The handovers
+
+**Symptom.** Nodes that the return had slowed handed all their leaderships to the one current successor, which went from 5 to 40 and shed requests.
+
+**Cause,** reproduced in the simulator. A node compares itself with its [best successor](one-slow-peer-hides-a-slow-node.md). That was the returning node, which is fast because it leads nothing, but which gets no leadership while it lags.
+So the node kept handing over to the other successor, however slow that became.
+
+**Fix.** A peer that is receiving a backlog is no reference.
+
+**Test.** `TestLaggingVoterCausesNoHandoverToAnEquallySlowOne`.
+
+**Cost.** None was measured. A slow node still gives everything to its one current successor while that stays fast. A peer that catches up only by Raft snapshots still counts.
