@@ -165,6 +165,10 @@ func makeInclusiveSpan(tenant keyspace.TenantID, first, last []byte) keyspace.Sp
 // ReadPassedTime returns a timestamp at or below which every expiry is due, by the wall clocks of the shard of key (E2). It may be 0.
 func (s *Session) ReadPassedTime(ctx context.Context, tenant keyspace.TenantID, key []byte) (hlc.Timestamp, error) {
 	summary, err := s.describeLeaders(ctx, makeInclusiveSpan(tenant, key, key))
+	// A leader of the previous release reports none. Either of these two times can be ahead, so both must have passed.
+	if summary.passedTime == 0 && !summary.acceptsRollbackFences {
+		return min(summary.lowestTimestamp, hlc.FromTime(s.db.runtime.Now())), err
+	}
 	return summary.passedTime, err
 }
 

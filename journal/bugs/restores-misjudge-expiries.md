@@ -12,4 +12,6 @@ Two attempts of a task can now differ in a key, so all of a restore's writes kee
 
 **Tests.** `TestEveryRestoreJudgesExpiriesByTheWallClocks`, `TestCopiesKeepAbsoluteExpiriesUnlessTheyClearThem`.
 
-**Cost.** One read for each task. A key that expires after its task began is written, and then expires as any other. So does every expired key while its leader runs the previous release.
+**Cost.** One read for each task. A key that expires after its task began is written, and then expires as any other.
+
+**Regression.** A leader of the previous release reports no such time, so a rollback during an upgrade served 46,000 expired keys for up to 10 s, as an independent model found. The restore then takes the lower of the shard's timestamp and its own wall clock: `TestPassedTimeBesideALeaderOfThePreviousRelease`.
