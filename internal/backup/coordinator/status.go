@@ -69,7 +69,7 @@ func (c *Coordinator) recordResult(current step, err error) {
 // GetStatus does no I/O.
 func (c *Coordinator) GetStatus() *wire.BackupStatus {
 	record := c.Catalog.GetBackup()
-	status := summarizeRecord(record, c.Clock.Read().Timestamp())
+	status := c.summarizeRecord(record)
 	status.Settings = record.GetSettings()
 	for index, last := range c.failures.list() {
 		if last.err != nil && record.GetIsRunning() {
@@ -86,26 +86,31 @@ func (c *Coordinator) GetSummary() (summary *wire.BackupStatus, warnings []strin
 		return nil, nil
 	}
 	const hint = "; 'driftproof backup status' names the cause"
-	if summary = summarizeRecord(record, c.Clock.Read().Timestamp()); summary.State == wire.BackupState_BACKUP_STATE_LAGGING {
+	if summary = c.summarizeRecord(record); summary.State == wire.BackupState_BACKUP_STATE_LAGGING {
 		return summary, []string{"the continuous backup is lagging" + hint}
 	}
 	for index, last := range c.failures.list() {
-		if last.err != nil && record.IsRunning && c.Runtime.Now().Sub(last.since) > failureWarningDelay {
+		if record.IsRunning && c.isPersistent(last) {
 			warnings = append(warnings, "the continuous backup cannot "+stepNames[index]+hint)
 		}
 	}
 	return summary, warnings
 }
 
-func summarizeRecord(record *wire.BackupRecord, now hlc.Timestamp) *wire.BackupStatus {
-	status := &wire.BackupStatus{Windows: record.GetWindows()}
+func (c *Coordinator) isPersistent(last failure) bool {
+	return last.err != nil && c.Runtime.Now().Sub(last.since) > failureWarningDelay
+}
+
+func (c *Coordinator) summarizeRecord(record *wire.BackupRecord) *wire.BackupStatus {
+	status, now := &wire.BackupStatus{Windows: record.GetWindows()}, c.Clock.Read().Timestamp()
 	if !record.GetIsRunning() {
 		return status
 	}
 	newest, _ := status.SplitWindows()
 	progress := newest.GetUntil()
 	status.State, status.LagNs = wire.BackupState_BACKUP_STATE_RUNNING, int64(max(now.Sub(hlc.Timestamp(cmp.Or(progress, record.StartedAt))), 0))
-	if progress < record.StartedAt {
+	// Before the first window the changes count as progress, but only while the full backup can complete.
+	if progress < record.StartedAt && !c.isPersistent(c.failures.list()[stepFull]) {
 		status.State, progress = wire.BackupState_BACKUP_STATE_STARTING, max(record.FlushedUntil, record.StartedAt)
 	}
 	if now.Sub(hlc.Timestamp(progress)) > 2*time.Duration(record.Settings.FlushIntervalNs)+lagMargin {

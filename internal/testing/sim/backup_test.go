@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -249,6 +250,25 @@ func TestUnavailableShardMakesTheBackupLag(t *testing.T) {
 		c.listFollowers(descriptor, leader)[0].Kill()
 		c.WaitUntil("the backup lags", func() bool { return client.GetBackupStatus().State == "lagging" })
 		require.Contains(c, client.GetBackupStatus().Error, "cannot read a shard")
+	})
+}
+
+func TestFailingFirstFullBackupMakesTheBackupLag(t *testing.T) {
+	runScenario(t, Config{}, func(c *Cluster) {
+		client, _, _ := createTenantWithKey(c)
+		c.ObjectStore.Intercept = func(call StoreCall) error {
+			if call.Operation == storetest.Create && strings.HasPrefix(call.Name, "data/") {
+				return errors.New("the object is too large")
+			}
+			return call.Execute()
+		}
+		require.NoError(c, client.StartBackup(kvclient.BackupConfig{FlushInterval: testFlushInterval}))
+		c.Sleep(30 * time.Second)
+		require.EqualValues(c, "starting", client.GetBackupStatus().State)
+		c.Sleep(40 * time.Second)
+		require.EqualValues(c, "lagging", client.GetBackupStatus().State)
+		c.ObjectStore.Intercept = nil
+		c.WaitUntil("the backup runs", func() bool { return client.GetBackupStatus().State == "running" })
 	})
 }
 
