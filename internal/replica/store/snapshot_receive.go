@@ -148,14 +148,7 @@ func (r *snapshotReceiver) receivePart(from keyspace.NodeID, boot lease.BootID, 
 	if delay := r.scheduleChunk(s.config.Clock.Read().Monotonic, s.counters.requests.Load(), len(s.workers)); delay > 0 {
 		_ = s.config.Runtime.Sleep(s.ctx, delay) // A stopping store aborts the transfer.
 	}
-	if err := t.staged.Write(part.Chunk); err != nil {
-		return err
-	}
-	t.receivedBytes += uint64(len(part.Chunk))
-	if !s.spaceGuard.admitSnapshot(from, t.header, t.staged.GetStagedBytes(), t.receivedBytes < t.replacedBytes) {
-		return fmt.Errorf("node %d cannot stage shard %d: %w", s.config.Node, t.header.State.Shard.ShardId, diskspace.ErrNoSpace)
-	}
-	return nil
+	return s.spaceGuard.stageChunk(t, part.Chunk)
 }
 
 func (r *snapshotReceiver) beginTransfer(sender snapshotOrigin, id uint64, header *wire.SnapshotHeader) error {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -98,32 +99,33 @@ func TestNodeStopsEachKindOfSnapshotAtItsFloor(t *testing.T) {
 	})
 }
 
+func (f *storeFixture) putRandomValue(key string, byteCount int) {
+	value, batch := make([]byte, byteCount), f.config.Engine.NewBatch()
+	_, _ = rand.NewChaCha8([32]byte{}).Read(value)
+	batch.PutVersion(testShard, 1, []byte(key), mvcc.Version{Timestamp: 1, Value: value}, keyspace.RequestID{})
+	require.NoError(f, batch.Commit())
+}
+
+func (f *storeFixture) receiveParts(parts []*wire.SnapshotPart) (err error) {
+	for index := 0; index < len(parts) && err == nil; index++ {
+		f.runUnlocked(func() { err = f.store.receiver.receivePart(2, 0, parts[index]) })
+	}
+	return err
+}
+
 // The fixture has cluster version 4, at which a replica cannot prune.
 func TestFullVoterTakesAShrinkingSnapshotBeforeTheUpgrade(t *testing.T) {
 	fileSystem := vfs.NewMem()
 	runWithEngineFS(t, fileSystem, func(f *storeFixture) {
-		engine := f.config.Engine
-		putValue := func(key string, byteCount int) {
-			value, batch := make([]byte, byteCount), engine.NewBatch()
-			_, _ = rand.NewChaCha8([32]byte{}).Read(value)
-			batch.PutVersion(testShard, 1, []byte(key), mvcc.Version{Timestamp: 1, Value: value}, keyspace.RequestID{})
-			require.NoError(f, batch.Commit())
-		}
-		receiveParts := func(parts []*wire.SnapshotPart) (err error) {
-			for index := 0; index < len(parts) && err == nil; index++ {
-				f.runUnlocked(func() { err = f.store.receiver.receivePart(2, 0, parts[index]) })
-			}
-			return err
-		}
 		smaller := f.exportParts()
-		putValue("flushed", 32<<10)
-		require.NoError(f, engine.Flush())
-		putValue("missed", 64<<10) // The estimate of the replica's size omits the memtable.
+		f.putRandomValue("flushed", 32<<10)
+		require.NoError(f, f.config.Engine.Flush())
+		f.putRandomValue("missed", 64<<10) // The estimate of the replica's size omits the memtable.
 		larger := f.exportParts()
 
 		f.setAvailableBytes(fileSystem, testReserveBytes/2)
-		require.NoError(f, receiveParts(smaller))
-		require.ErrorIs(f, receiveParts(larger), diskspace.ErrNoSpace)
+		require.NoError(f, f.receiveParts(smaller))
+		require.ErrorIs(f, f.receiveParts(larger), diskspace.ErrNoSpace)
 	})
 }
 
@@ -190,4 +192,30 @@ func (f *storeFixture) deliverCommand(command *wire.Command, commitIndex uint64,
 		Type: raftpb.MsgApp.Enum(), From: new(uint64(2)), To: new(uint64(1)), Term: new(term + 1), Index: &index, LogTerm: &term, Commit: &commitIndex,
 		Entries: []*raftpb.Entry{{Index: new(index + 1), Term: new(term + 1), Data: wire.Marshal(command)}}, Context: neededContext,
 	}})
+}
+
+// Many transfers write at once, so a check after each write lets them take the last free space together.
+func TestSnapshotReservesSpaceBeforeItWrites(t *testing.T) {
+	const valueBytes = 2 << 20
+	fileSystem := vfs.NewMem()
+	runWithEngineFS(t, fileSystem, func(f *storeFixture) {
+		f.putRandomValue("key", valueBytes)
+		require.NoError(f, f.config.Engine.Flush())
+		parts := f.exportParts()
+		require.NoError(f, f.config.Engine.DestroyShard(testShard+1, keyspace.TenantSpan(1), 1)) // The import would skip a stored version.
+		parts[0].Header.IsNeededForQuorum = true
+		f.setAvailableBytes(fileSystem, testReserveBytes/8+valueBytes/2)
+		initialBytes := f.config.Space.ReadFreeBytes(diskspace.Quorum)
+		require.ErrorIs(f, f.receiveParts(parts), diskspace.ErrNoSpace)
+		require.Equal(f, []keyspace.ShardID{testShard}, f.store.spaceGuard.listShortages())
+		require.Equal(f, initialBytes, f.config.Space.ReadFreeBytes(diskspace.Quorum))
+
+		f.setAvailableBytes(fileSystem, 2*testReserveBytes)
+		initialBytes = f.config.Space.ReadFreeBytes(diskspace.Quorum)
+		f.runUnlocked(func() { time.Sleep(time.Minute) })
+		require.NoError(f, f.receiveParts(parts[:2]))
+		require.Less(f, f.config.Space.ReadFreeBytes(diskspace.Quorum), initialBytes-valueBytes, "the table has not written its last entry")
+		require.NoError(f, f.receiveParts(parts[2:]))
+		require.InDelta(f, initialBytes, f.config.Space.ReadFreeBytes(diskspace.Quorum), valueBytes/8)
+	})
 }

@@ -41,6 +41,8 @@ type compactor struct {
 	creditBytes, bufferedBytes atomic.Int64
 	// copyingBytes bounds the output of the blob file rewrites and of the cleaner's round in progress.
 	copyingBytes atomic.Int64
+	// discardCount rises before a blob file discards a write, unless it has risen since that file's creation.
+	discardCount atomic.Uint64
 	// hasUnusedOutput is set while the tables of an unfinished or failed compaction may take space.
 	hasUnusedOutput atomic.Bool
 	// isFlushStarting is set from the start of a flush until it creates its first file.

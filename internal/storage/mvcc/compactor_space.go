@@ -97,20 +97,29 @@ func (c *compactor) renewCredit(byteCount int64) bool {
 }
 
 // compactionFile fails a compaction that has run out of space, since the size of its output is not known in advance. Pebble deletes that output,
-// and omits those tables from its own compactions for 30 s, so that smaller ones can run. Only a write to a table can fail,
-// because Pebble panics on an error of a blob file.
+// and omits those tables from its own compactions for 30 s, so that smaller ones can run.
+//
+// Pebble panics on an error of a blob file, so one that does not fit discards its writes, and fails every open table instead.
+// That includes its own, which Pebble creates before the blob file and finishes after it.
 type compactionFile struct {
 	*tableFile
 	compactor  *compactor
 	isBlobFile bool
+	// initialDiscardCount is compactor.discardCount at the file's creation.
+	initialDiscardCount uint64
 	// bufferedBytes is this file's part of compactor.bufferedBytes.
 	bufferedBytes int
 }
 
 func (f *compactionFile) Write(data []byte) (int, error) {
 	c, byteCount := f.compactor, int64(len(data))
-	if c.creditBytes.Add(-byteCount) < 0 && !f.isBlobFile && !c.waitForSpace(deletionTimeout, func() bool { return c.renewCredit(byteCount) }) {
-		return 0, diskspace.ErrNoSpace
+	if c.discardCount.Load() != f.initialDiscardCount ||
+		(c.creditBytes.Add(-byteCount) < 0 && !c.waitForSpace(deletionTimeout, func() bool { return c.renewCredit(byteCount) })) {
+		if !f.isBlobFile {
+			return 0, diskspace.ErrNoSpace
+		}
+		c.discardCount.CompareAndSwap(f.initialDiscardCount, f.initialDiscardCount+1)
+		return len(data), nil
 	}
 	c.hasUnusedOutput.Store(true)
 	defer func() { f.setBufferedBytes(f.buffer.Buffered()) }()

@@ -72,6 +72,27 @@ func TestCompactionWithoutSpaceFailsAndCanBeRepeated(t *testing.T) {
 	}
 }
 
+// The table of these values fits, so only its blob file can fail the compaction.
+func TestCompactionFailsIfItsBlobFileDoesNotFit(t *testing.T) {
+	t.Parallel()
+	const valueBytes = 1 << 20
+	source, space := newFixture(t, Options{ManualFlush: true}), newLimitedSpace(valueBytes/2, true)
+	source.write(func(batch *Batch) { batch.PutState(makeState(testShard, keyspace.FullSpan(), 1)) })
+	source.put("key", 1, makeNoise(1, valueBytes))
+	f := newFixture(t, Options{Space: space, ManualFlush: true})
+	for range 2 {
+		require.NoError(t, f.stageShard(source.exportShard(testShard)).Install(keyspace.FullSpan()))
+	}
+	require.ErrorIs(t, f.db.Compact(t.Context(), []byte{0}, []byte{0xff, 0}, false), diskspace.ErrNoSpace)
+	require.Equal(t, source.get("key", 1), f.get("key", 1))
+
+	space.availableBytes.Store(1 << 30)
+	require.NoError(t, f.db.Compact(t.Context(), []byte{0}, []byte{0xff, 0}, false))
+	require.Positive(t, f.Metrics().BlobFiles.LiveCount)
+	f.restart()
+	require.Equal(t, source.get("key", 1), f.get("key", 1))
+}
+
 func TestFlushWaitsForTheSpaceOfACompactionsOutput(t *testing.T) {
 	t.Parallel()
 	space := newLimitedSpace(1<<30, false)

@@ -20,6 +20,9 @@ import (
 // Import stages the chunks of an Export and installs them, for one goroutine at a time. It ends with
 // Install or Abort. After an error, every later step fails. Invalid chunks never harm the engine.
 type Import struct {
+	// Space may be nil.
+	Space ImportSpace
+
 	engine *Engine
 	shard  *wire.Descriptor
 	// appliedTimestamp is that of the shard's state.
@@ -35,6 +38,14 @@ type Import struct {
 	chunkCount     uint32
 	separatedBytes uint64
 	phase          importPhase
+}
+
+// ImportSpace accounts for the disk space of the entries that an Import has yet to write.
+type ImportSpace interface {
+	// Allocate precedes each entry that Write stages. Its error ends the import.
+	Allocate(byteCount int64) error
+	// Release follows the last write, and may be repeated.
+	Release()
 }
 
 type importPhase string
@@ -224,6 +235,11 @@ func (i *Import) stageEntry(key, value []byte) error {
 			return err
 		}
 	}
+	if i.Space != nil {
+		if err := i.Space.Allocate(int64(len(key) + len(value))); err != nil {
+			return err
+		}
+	}
 	if getSeparatedBytes(key) > 0 {
 		i.engine.options.Pace(0)
 		pointer, err := i.values.Append(value)
@@ -263,6 +279,7 @@ func (i *Import) IsBatched() bool { return i.tables.batch != nil }
 
 // Finish checks that the last chunk has arrived and syncs the staged files. Nothing is visible yet.
 func (i *Import) Finish() error {
+	defer i.releaseSpace()
 	return i.runStep(phaseReceived, func() error {
 		if err := i.skipRanges(len(i.ranges) - 1); err != nil {
 			return err
@@ -345,6 +362,12 @@ func (i *Import) commitBatch() error {
 	return i.engine.commitRemoval(batch)
 }
 
+func (i *Import) releaseSpace() {
+	if i.Space != nil {
+		i.Space.Release()
+	}
+}
+
 func (i *Import) releaseBase() {
 	if i.base != nil {
 		i.engine.imports.removeBase(i.base)
@@ -423,6 +446,7 @@ func (i *Import) flushReplacedShards(replaced keyspace.Span, flush func() error)
 
 // Abort removes the staged files. It does nothing after Install or another Abort.
 func (i *Import) Abort() {
+	defer i.releaseSpace()
 	i.phase = phaseClosed
 	i.releaseBase()
 	// The next Open clears the staging directory, and the cleaner finds a value file.

@@ -37,7 +37,9 @@ func (fs *tableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 	}
 	buffered := &tableFile{File: file, buffer: bufio.NewWriterSize(file, tableBufferBytes), pace: func() { fs.pace(category) }}
 	if category == compactionCategory {
-		return &compactionFile{tableFile: buffered, compactor: fs.compactor, isBlobFile: strings.HasSuffix(name, blobFileSuffix)}, nil
+		return &compactionFile{
+			tableFile: buffered, compactor: fs.compactor, isBlobFile: strings.HasSuffix(name, blobFileSuffix), initialDiscardCount: fs.compactor.discardCount.Load(),
+		}, nil
 	}
 	return buffered, nil
 }
