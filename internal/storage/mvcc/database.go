@@ -21,6 +21,8 @@ type database struct {
 	flusher     flusher
 	pendingWork pendingWork
 	imports     baseRegistry
+	// cacheReservation belongs to SamplePendingWork.
+	cacheReservation cacheReservation
 	// removalMutex is shared by all that removes versions, and exclusive while the cleaner checks and replaces pointers.
 	removalMutex sync.RWMutex
 }

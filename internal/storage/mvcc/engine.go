@@ -72,6 +72,9 @@ func Open(directory string, options Options) (*Engine, error) {
 	}
 	e := newEngine(directory, options)
 	e.options.Space.TrackDeferredWrites(e.compactor.countDeferredBytes)
+	e.cacheReservation.cache = pebble.NewCache(e.options.MemoryBytes)
+	defer e.cacheReservation.cache.Unref() // The open database has its own reference.
+	e.pebbleOptions.Cache = e.cacheReservation.cache
 	// Pebble starts its background work within Open, and waits for that.
 	err := e.runUnlessSuspended(func() (err error) {
 		e.isOpening.Store(!e.options.ManualFlush)

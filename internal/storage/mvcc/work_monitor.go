@@ -10,9 +10,10 @@ func (m workMonitor) FlushUrgently() error {
 	return m.database.Flush()
 }
 
-// SamplePendingWork updates the urgency of compactions, and the use of filters. It is called about once a second.
+// SamplePendingWork updates the urgency of compactions, the use of filters and the size of the cache. It is called about once a second.
 func (m workMonitor) SamplePendingWork() {
 	metrics := m.database.db.Metrics()
+	m.database.reserveMemtableBytes(metrics)
 	m.database.pendingWork.sublevelCount.Store(metrics.Levels[0].Sublevels)
 	m.database.pendingWork.exceedsFilterCache.Store(metrics.Table.Local.LiveSize/maxFilteredTableFactor > uint64(m.database.options.MemoryBytes))
 }
