@@ -19,3 +19,5 @@
 **Still open** until `cluster upgrade`: a voter whose missed writes do not fit above that floor, and a full node of the previous release beside later leaders. `TestPausedReplicaPrunesBeforeTheUpgrade` is expected to fail.
 
 **Test.** `TestFullVoterTakesAShrinkingSnapshotBeforeTheUpgrade`.
+
+A stored format that the previous release refuses would make pruning safe at version 4, but would end the return to that release before `cluster upgrade`. A rebuild by a node of that release would still take a pruned replica for a complete one.

@@ -17,3 +17,7 @@
 The runbook and rule S12 now say that such a voter counts as down, and which remedies work.
 
 **Test.** `TestReadsContinueBesideAFullVoterThatHasMissedMoreThanItsFreeSpace` is expected to fail. It also requires that reads resume once the volume has space.
+
+**Why the first option is not enough.** Suppose that the old leader has logged a write that the new one lacks. Until the full voter stores an entry of the new term, the old leader can return, win that voter's vote, and commit the write.
+Its timestamp is below the reads that the new leader has served meanwhile, even of keys that the new leader's log does not write. So the voter would have to promise durably to refuse that log, without holding the entries that replace it.
+The loss of the new leader's disk would then leave a majority that can elect nobody.

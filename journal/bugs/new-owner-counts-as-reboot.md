@@ -14,3 +14,5 @@ The [runbook](../../docs/runbook.md#disks) moves the record with the data direct
 
 **Two designs that were not built.** Signed records that every user can read, of which the newest counts, need no invalidation. But a cleaner that removes the newest revives an outdated one.
 A directory that all users can write, under a secret name from the data directory, appears safe. It adds a secret and a world-writable directory to every installation, and moves the record away from where `b6f5f55` looks, to save one `mv`.
+
+A third, a writable hard link under a secret name, would keep the record's location. But the former user knows that name, and could forge the proof after every later reboot.

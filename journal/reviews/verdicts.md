@@ -61,6 +61,16 @@ A *marked* test is [expected to fail](../../docs/testing.md#known-issues). The [
 | Four stalled tenants block a Node.js client | [Fixed](../bugs/stalled-tenants-block-nodejs-client.md) | `TestNodeJSCallQueue` |
 | A Node.js call waits without a bound under sustained overload | Not a bug | It waits behind the program's own calls, and only while those complete, so that a burst succeeds. In an outage it fails: `TestNodeJSCallQueue` |
 | A read that hangs in a file takes its whole timeout | [Fixed](../bugs/hung-read-takes-its-timeout.md) | `TestHungReadCountsAsAStall` |
+| Raft snapshots take the last free space, and the node exits | [Fixed](../bugs/snapshots-exhaust-disk.md) | `TestSnapshotReservesSpaceBeforeItWrites`, `TestCompactionFailsIfItsBlobFileDoesNotFit` |
+| The catalog's entries have no floor of free space | [Fixed](../bugs/catalog-exhausts-disk.md) | `TestCatalogRefusesAdditionsWithoutSpaceForDeletes` |
+| The log's replay needs the reserve, which another program has taken | [Reproduced, and no fix found](../measurements/suspected-crashes.md#the-replay-on-a-filled-volume) | The replayed writes need space that the volume does not have. The node exits with that cause, and starts with all its data once there is space |
+| A killed node exceeds its memory when it starts | [Not reproduced](../measurements/suspected-crashes.md#memory) | At most 204 MiB at `--memory 256MiB`, in 15 starts. No real cgroup limit was tried |
+| Lock records have no budget on a node | [Not reproduced](../measurements/suspected-crashes.md#memory) | Only the transactions that were admitted when their primary shard failed keep locks |
+| Large requests exceed `--memory 256MiB` | [Not reproduced](../measurements/suspected-crashes.md#memory) | At most 245 MiB |
+| An in-place rollback exceeds `--memory 256MiB` | [Reduced, and open](../bugs/rollback-exceeds-memory.md) | Marked: `TestRollbackBesideABackupStaysWithinMemory` |
+| At cluster version 4, a snapshot that does not shrink takes a full node below the floor for deletes | [Reproduced, and not a crash](../measurements/suspected-crashes.md#floors) | It lasts for one transfer, and a higher floor would keep more nodes full |
+| A leader's own large puts take a small volume below the floor of replication | [Not a bug](../measurements/suspected-crashes.md#floors) | The node stayed above the floor for deletes |
+| Puts are refused when the cleaner of value files falls behind | [Not a bug](../measurements/suspected-crashes.md#floors) | The result is `disk_full`, and puts resume by themselves |
 
 ## Security
 
@@ -82,9 +92,6 @@ These were neither reproduced nor refuted, and have no marked test.
 
 | Problem | What is known |
 | --- | --- |
-| Large requests, or an in-place rollback, exceed a `--memory` below 1GiB | The last figures, up to 318 MiB at 256MiB, precede the present admission. The manual admits an excess for large requests only |
-| A leader's own large puts take a small volume below the floor of replication | It was not traced, and no node exited. The accounting of space has [changed since](../bugs/transactions-pass-disk-floors.md) |
 | A restore of small records stalled for 30 s under the race detector | It was seen once, and [ten later runs passed](../bugs/bulk-retries-stall-the-worker.md) |
 | Puts of 6.5 KiB paused for 2 s after 1 GiB of log | Eight later runs did not repeat it |
-| Puts are refused when the cleaner of value files falls behind | By reading, the result is `disk_full`, and no crash. Nothing slows the writers earlier |
 | A million keys that expire at once stalled other tenants for 1 s | It ended, in one run, with the limit of 5,000 expiries a second. Its cause is unknown |
