@@ -79,6 +79,17 @@ func checkNoLaterFile(directory string, state changesState) error {
 	return err
 }
 
+// explainBelowWatermark advises a new directory only if base is lost. After a long pause, only this run's own snapshot may have expired.
+func (j Job) explainBelowWatermark(ctx context.Context, scope SnapshotScope, base client.Timestamp, cause error) error {
+	snapshot, err := j.CreateSnapshot(ctx, scope, base, HoldTTL)
+	if errors.Is(err, client.ErrBelowWatermark) {
+		return fmt.Errorf("%w\nThe last run's timestamp is no longer readable; %s", cause, restartHint)
+	} else if err == nil {
+		j.ReleaseSnapshot(ctx, scope, snapshot.ID)
+	}
+	return fmt.Errorf("%w\nRepeat the command", cause)
+}
+
 // ExportChanges adds a file to directory with the changes of tenant since the last run there, or with all its keys.
 // A snapshot keeps the run's timestamp readable for keepBase.
 func (j Job) ExportChanges(ctx context.Context, tenant *client.Tenant, directory string, keepBase time.Duration) (Changes, error) {
@@ -115,7 +126,7 @@ func (j Job) ExportChanges(ctx context.Context, tenant *client.Tenant, directory
 		return err
 	})
 	if errors.Is(err, client.ErrBelowWatermark) {
-		return Changes{}, fmt.Errorf("%w\nThe last run's timestamp is no longer readable; %s", err, restartHint)
+		return Changes{}, j.explainBelowWatermark(ctx, tenant, previous.Timestamp, err)
 	} else if err != nil {
 		return Changes{}, err
 	}
