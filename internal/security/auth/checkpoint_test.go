@@ -55,6 +55,9 @@ func TestRevokedTokensLeaveTheCatalog(t *testing.T) {
 		f := startCheckpointFixture(t)
 		createRevokedTokens(t, f.writer, tokenCount)
 		time.Sleep(time.Hour)
+		for _, node := range f.nodes {
+			node.stop()
+		}
 		require.Less(t, len(f.catalog.items), tokenCount, "entries in the catalog, without an active token")
 		require.LessOrEqual(t, len(f.catalog.items), recentEntryCount+1)
 		for _, node := range f.nodes {
