@@ -31,6 +31,13 @@ Sending the fleet's addresses to the queue of the refused ones was rejected on p
 
 **Tests.** `TestHandshakesOfALargeFleetAreLimited` and `TestOtherOwnerConnectsFromTheHostOfALargeFleet`. `TestFirstRequestWaitsAboveTheRateOfItsOwner` now uses a shared address, where its delay is still the only limit.
 
+**Measurements.** The setup above, with an address for each caller. The figures are the last 10 s of 20, in three alternating runs on three shared cores.
+
+| Callers | Puts before | Puts after | Gets before | Gets after | Closed connections after |
+| --- | --- | --- | --- | --- | --- |
+| 256 | 12,679; 8,560; 11,993 | 7,240; 13,968; 15,487 | 4,808 to 4,863 | 1,024 | 0 |
+| 1,000 | 721; 519; 902 | 8,006; 16,505; 14,952 | 15,140 to 16,597 | 1,083 to 1,104 | 640 |
+
 **Cost.** A connection that waits 5 s is closed, where the fleet was only slowed before. The first connection of a second owner from a flooding address can take several attempts.
 
 **Left.** At a shared address, only the delay of 500 ms applies, since nothing names a handshake's owner before its key exchange.

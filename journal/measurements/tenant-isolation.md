@@ -16,3 +16,43 @@ Three nodes with `--memory 1GiB` and the callers shared four cores of a machine 
 
 The figures are the p99 in ms. No request failed, but the goal of 20 ms is missed in most cells. The causes were not traced, and the flood's callers compete for the same cores.
 Commit `4d6a9338` fails beside the counts, with a median scan of 4.2 s, and beside the transactions. Its other rows were not run.
+
+## All kinds of request
+
+`TestFloodWithATenantTokenFailsNoOtherRequest` adds the other operations, HTTP and gRPC, under the tenant's own token. The first eight rows repeat the test above.
+Each is one run on three shared cores, at a load average of about 100, so the rows compare with each other only roughly.
+
+| Flood | Get | Put | Scan | Transaction | Start of a watch | Creation and revocation | Peak MiB |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Nothing | 2 | 11 | 5 | 27 | 8 | 32 | 111 |
+| Gets | 27 | 27 | 21 | 28 | 35 | 46 | 109 |
+| Puts | 19 | 22 | 25 | 46 | 47 | 83 | 700 |
+| Large puts | 20 | 36 | 25 | 47 | 38 | 83 | 376 |
+| Scans | 24 | 22 | 24 | 42 | 42 | 51 | 181 |
+| Counts | 3 | 7 | 16 | 11 | 21 | 24 | 116 |
+| Transactions | 75 | 68 | 88 | 64 | 99 | 116 | 659 |
+| Watches | 57 | 68 | 70 | 53 | 125 | 101 | 557 |
+| Deletes | 37 | 35 | 38 | 52 | 63 | 100 | 557 |
+| Large gets | 36 | 42 | 43 | 47 | 46 | 130 | 546 |
+| Future gets | 29 | 31 | 30 | 36 | 46 | 79 | 177 |
+| Multi-gets | 201 | 194 | 194 | 351 | 481 | 542 | 408 |
+| Histories | 23 | 26 | 24 | 35 | 38 | 57 | 483 |
+| Write batches | 295 | 295 | 281 | 290 | 482 | 426 | 637 |
+| Bulk writes | 29 | 40 | 32 | 74 | 51 | 198 | 687 |
+| Atomic batches | 16 | 23 | 20 | 66 | 38 | 111 | 697 |
+| Small transactions | 26 | 55 | 37 | 84 | 42 | 144 | 197 |
+| Range deletions | 17 | 20 | 18 | 32 | 30 | 73 | 223 |
+| Usage | 5 | 6 | 14 | 11 | 19 | 27 | 177 |
+| Snapshots | 10 | 13 | 10 | 25 | 21 | 57 | 251 |
+| Watermarks | 68 | 85 | 83 | 100 | 123 | 177 | 213 |
+| HTTP gets | 93 | 61 | 88 | 102 | 141 | 160 | 260 |
+| Large HTTP gets | 38 | 39 | 41 | 51 | 35 | 60 | 394 |
+| Large HTTP puts | 101 | 125 | 102 | 189 | 198 | 401 | 510 |
+| HTTP scans | 14 | 23 | 14 | 24 | 23 | 39 | 285 |
+| gRPC gets | 64 | 92 | 94 | 184 | 172 | 241 | 302 |
+| gRPC multi-gets | 62 | 73 | 86 | 159 | 131 | 272 | 341 |
+
+No request of the small tenant failed, and no node exceeded its memory. The goal of 20 ms is missed in most cells, and tenfold beside multi-gets and write batches of 1,000 keys. Two more runs of those gave a get 163 to 356 ms.
+In the last, a sleep of 1 ms in the callers' process had a p99 of at most 8 ms. Beside the write batches, the flooded node timed every read below 17 ms, so that delay is outside its shards. It was not traced further.
+
+500 deletions of the same 50,000 keys all ended in `overloaded` or the test's end, without harm to the small tenant. The row has a prefix for each caller.
