@@ -94,7 +94,9 @@ func TestExpiryEndsOpenConnectionsAndWatches(t *testing.T) {
 	}
 	require.ErrorIs(t, err, client.ErrUnauthenticated)
 	require.ErrorContains(t, err, "expired at")
-	require.GreaterOrEqual(t, f.putKey(own, "after"), token.ExpiresAt.Add(-time.Second), "the token was refused early")
+	// A worker reads the clock once for each cycle, so only the second put is certainly stamped after the refusal.
+	f.putKey(own, "after")
+	require.GreaterOrEqual(t, f.putKey(own, "after"), token.ExpiresAt.Add(-time.Millisecond), "the token was refused early")
 	_, err = tenant.Put(f.ctx, []byte("k"), nil)
 	require.ErrorIs(t, err, client.ErrUnauthenticated)
 	require.Equal(t, unauthenticated, stream.SkipResolved().Code)
