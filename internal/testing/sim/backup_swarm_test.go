@@ -222,6 +222,9 @@ func runBackupSeed(seed uint64, trace io.Writer) Result {
 		status := client.WaitUntilRestorable(s.Now().Timestamp())
 		require.NotNil(s, s.CheckBackup(status.RestorableUntil), "the status shows a timestamp that is not restorable")
 		s.checkWindows()
+		if s.Cluster.config.Placement.SplitBytes == 0 {
+			return
+		}
 		// Each merge leaves a rescan to sweep. With a split size below the meter's tolerance, which no node accepts, idle shards can merge and split forever.
 		s.waitForSuccess("the balancing pauses", func() error {
 			return client.session.ChangeSettings(context.Background(), &wire.ChangeSettingsRequest{Change: &wire.ChangeSettingsRequest_BalancingPaused{BalancingPaused: true}})
