@@ -85,6 +85,7 @@ func (t *tenant) checkAll(snapshots *snapshotIndex) {
 	t.checkTransactions(snapshots)
 	t.checkCountedAdds()
 	t.checkGroupOrder()
+	t.checkQuotaRefusals()
 
 	for _, r := range t.records {
 		if r.Kind == history.KindRestore && r.IsServed() {

@@ -107,6 +107,9 @@ func (c *codec) codeRecord(r *Record) {
 			c.codeString(&r.ReadRanges[i].End)
 		}
 	}
+	if r.Kind == KindSetQuota {
+		codeInteger(c, &r.QuotaBytes)
+	}
 	if r.Kind == KindUsage {
 		codeInteger(c, &r.Usage.KeyCount)
 		codeInteger(c, &r.Usage.KeyBytes)

@@ -41,6 +41,7 @@ func TestRecordsSurviveARoundTrip(t *testing.T) {
 		{Kind: KindGet, Code: wire.Code_CODE_KEY_NOT_FOUND, Key: "\x00\xff", At: hlc.Max, Version: 1, Invoked: testOrigin, Returned: testOrigin},
 		{Kind: KindPut, BatchID: 8, Increment: &Increment{Amount: math.MinInt64, Floor: -5, HasFloor: true}, Invoked: 1, Returned: 2},
 		{Kind: KindTransaction, BatchID: 8, IdempotencyID: 9, At: 3, Invoked: 1, Returned: 2, Detail: &Detail{ReadRanges: []Range{MakeKeyRange("a"), {}}}},
+		{Kind: KindSetQuota, Invoked: 1, Returned: 2, Detail: &Detail{QuotaBytes: 1 << 40}},
 		{Kind: KindUsage, Invoked: 1, Returned: 2, Detail: &Detail{Usage: Usage{1, 2, 3}}},
 		{Kind: KindScan, Invoked: 1, Returned: 2, Detail: &Detail{IsReverse: true}},
 		{Kind: KindScan, IsFinal: true, Invoked: 1, Returned: 2, Detail: &Detail{

@@ -55,6 +55,8 @@ const (
 	KindRestore
 	// KindSetRetention is Tenant, TTL (its own retention, or 0 for none).
 	KindSetRetention
+	// KindSetQuota is Tenant, QuotaBytes (its quota of stored bytes, or 0 for none). The history must cover every write and quota of the tenant.
+	KindSetQuota
 )
 
 var kindNames = [...]string{
@@ -62,6 +64,7 @@ var kindNames = [...]string{
 	KindCreateTenant: "create_tenant", KindResolveTenant: "resolve_tenant", KindDeleteTenant: "delete_tenant",
 	KindCreateSnapshot: "create_snapshot", KindDeleteSnapshot: "delete_snapshot", KindWatermark: "watermark", KindUsage: "usage",
 	KindMultiGet: "multi_get", KindWatch: "watch", KindTransaction: "transaction", KindRestore: "restore", KindSetRetention: "set_retention",
+	KindSetQuota: "set_quota",
 }
 
 // IsValid reports whether k is one of the declared kinds.
@@ -166,6 +169,7 @@ type Detail struct {
 	TTL        time.Duration
 	SafePoint  hlc.Timestamp
 	Usage      Usage
+	QuotaBytes uint64
 	// ReadRanges holds the keys and ranges that a transaction has read.
 	ReadRanges []Range
 }
@@ -245,6 +249,7 @@ func (r *Record) String() string {
 	writeField(&text, "snapshot=%d", detail.SnapshotID)
 	writeField(&text, "safe_point=%d", detail.SafePoint)
 	writeField(&text, "usage=%+v", detail.Usage)
+	writeField(&text, "quota_bytes=%d", detail.QuotaBytes)
 	return text.String()
 }
 
