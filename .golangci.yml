@@ -250,6 +250,7 @@ linters:
           files: ["!$test", "**/internal/testing/chaos/*.go", "**/internal/testing/demo/*.go"]
           deny: *module
           allow:
+            - github.com/driftproof/driftproof/api/
             - github.com/driftproof/driftproof/client
             - github.com/driftproof/driftproof/internal/testing/checker
             - github.com/driftproof/driftproof/internal/testing/faults

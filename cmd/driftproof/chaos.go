@@ -15,8 +15,8 @@ func newChaosCommand() *cobra.Command {
 		Use:   "chaos",
 		Short: "Run a temporary cluster under load and overlapping faults, and check every promise",
 		Long: "Starts a cluster on free ports and runs the parcel workload while a seeded schedule injects faults. Then it heals\n" +
-			"the cluster, reads everything back, compares the replicas and checks the history. The timeline goes to standard error.\n" +
-			"After a failure the exit status is 1, and the data, logs and histories are kept.",
+			"the cluster, requires progress while one node has failed, reads everything back, compares the replicas and checks the history.\n" +
+			"The timeline goes to standard error. After a failure the exit status is 1, and the data, logs and histories are kept.",
 		Example: "  driftproof chaos --duration 10m --faults kill,pause,split,merge",
 		Args:    cobra.NoArgs,
 	}
@@ -26,6 +26,7 @@ func newChaosCommand() *cobra.Command {
 	flags.IntVar(&config.NodeCount, "nodes", config.NodeCount, "number of nodes, across three zones")
 	flags.IntVar(&config.ShardCount, "shards", config.ShardCount, "initial number of shards")
 	flags.Float64Var(&config.Rate, "rate", config.Rate, "operations offered each second")
+	flags.StringVar(&config.Memory, "memory", config.Memory, "each node's --memory")
 	flags.StringSliceVar(&config.Faults, "faults", nil, "comma-separated subset of "+strings.Join(chaos.ListFaults(), ", ")+" (default: all)")
 	flags.StringVar(&config.Directory, "dir", "", "existing directory in which the run makes its own (default: the temporary directory)")
 	output := addOutputFlag(command)

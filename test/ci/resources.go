@@ -24,8 +24,6 @@ var resourceRules = []struct {
 	{regexp.MustCompile(` internal/replica/clustertime TestTwoIsolatedNodes`), resources{4, true}},
 	{regexp.MustCompile(`UnderTheRaceDetector`), resources{16, false}},
 	{regexp.MustCompile(`OnThousandsOfShards|^race test/blackbox TestPromises`), resources{8, false}},
-	// Their five nodes and their load saturate four cores under the detector, and few merges then complete between two faults.
-	{regexp.MustCompile(`^race internal/testing/chaos Test(ShortRun|MergesComplete)`), resources{8, false}},
 	{regexp.MustCompile(`^race test/placement | (test/(blackbox|limits|knownissues)|internal/testing/(chaos|demo)) `), resources{4, false}},
 	// These packages start no nodes.
 	{regexp.MustCompile(` internal/(cluster/(catalog|controller|placement|rebuild)|replica/(clustertime|consensus|lease|shard)|storage/mvcc) `), resources{1, false}},

@@ -3,6 +3,7 @@
 package chaos
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -108,8 +109,8 @@ func (c *cluster) runCluster(ctx, running context.Context, result *Result) error
 	}
 	c.Cluster, err = localcluster.Start(ctx, localcluster.Config{
 		Binary: c.config.Binary, Directory: c.directory, NodeCount: c.config.NodeCount, ShardCount: c.config.ShardCount, BasePort: basePort,
-		Retention: retention, GCInterval: gcInterval, FaultInjection: true, Memory: "512MiB", OnExit: c.recorder.fail,
-		DescriptorLimit: c.config.getDescriptorLimit(), ExtraFlags: flags,
+		Retention: retention, GCInterval: gcInterval, FaultInjection: true, Memory: c.config.Memory, OnExit: c.recorder.fail,
+		DescriptorLimit: c.config.getDescriptorLimit(), ExtraFlags: append(flags, "--repair-delay", repairDelay.String()),
 	})
 	if err != nil {
 		return err
@@ -132,7 +133,10 @@ func (c *cluster) runCluster(ctx, running context.Context, result *Result) error
 	if err != nil {
 		return err
 	}
+	defer p.api.close()
+	c.probe = p
 	restores, err := startBackup(ctx, c, p)
+	err = cmp.Or(err, c.operator.Refresh(ctx)) // The faults of shards use the cached routes.
 	if err == nil {
 		c.runLoad(running, p, restores, result)
 	}
@@ -141,32 +145,29 @@ func (c *cluster) runCluster(ctx, running context.Context, result *Result) error
 
 // runLoad runs the workloads beside the faults, waits for recovery, and reads everything back.
 func (c *cluster) runLoad(ctx context.Context, p *probe, restores *restorer, result *Result) {
-	var background sync.WaitGroup
-	var restoreErr error
+	var background, probing sync.WaitGroup
+	var restoreErr, activityErr error
+	probeCtx, stopProbe := context.WithCancel(ctx)
+	defer stopProbe()
 	config := makeParcelConfig(c.config)
 	config.OnStop = func() {
 		background.Wait()
 		c.recorder.logf("heal", "all faults but the skew inside the bound have ended")
-		result.addCheck("recovery", c.waitForRecovery(ctx))
-		c.repeatIneffectiveFaults(ctx)
+		activityErr = p.checkActivity(c.recorder)
+		c.recoverAndCheckProgress(ctx, result)
+		stopProbe()
+		probing.Wait()
 		c.recorder.logf("read back", "every key of every tenant")
 	}
 	config.OnStart = func() {
 		c.recorder.logf("load", "the initial keys are written; faults begin")
+		probing.Go(func() { p.run(probeCtx, c.config.Seed) })
 		background.Go(func() {
 			scheduled, cancel := context.WithTimeout(ctx, c.config.Duration)
 			defer cancel()
-			extended, endExtension := context.WithTimeout(ctx, c.config.Duration+c.config.MaxExtension)
-			defer endExtension()
-			background.Go(func() {
-				defer endExtension()
-				<-scheduled.Done()
-				c.waitForSelectedFaults(extended)
-			})
-			background.Go(func() { p.run(extended, c.config.Seed) })
 			background.Go(func() { restoreErr = restores.run(ctx, scheduled) })
 			background.Go(func() { result.Intervals = c.measureIntervals(scheduled) })
-			c.injectFaults(extended)
+			c.injectFaults(scheduled)
 		})
 	}
 	target := workload.DefaultTarget()
@@ -178,6 +179,8 @@ func (c *cluster) runLoad(ctx context.Context, p *probe, restores *restorer, res
 		err = errors.Join(err, summary.Err())
 	}
 	background.Wait()
+	stopProbe()
+	probing.Wait()
 	result.Trends = computeTrends(result.Intervals)
 	if ctx.Err() != nil {
 		if summary != nil && summary.Err() != nil {
@@ -185,9 +188,8 @@ func (c *cluster) runLoad(ctx context.Context, p *probe, restores *restorer, res
 		}
 		return
 	}
-	result.addCheck("workload", errors.Join(err, p.readBack(ctx)))
-	c.recorder.logf("watch", "%d events recorded", p.watchedCount.Load())
-	c.recorder.logf("transactions", "%d committed", p.committedCount.Load())
+	result.addCheck("workload", errors.Join(err, activityErr, p.readBack(ctx)))
+	result.OverloadedAddCount = int(p.api.overloadedCount.Load())
 	result.addCheck("watches", p.checkWatches(ctx))
 	result.addCheck("restores", errors.Join(restoreErr, restores.restoreAndRollBack(ctx)))
 	c.recorder.logf("restore", "%d restores recorded, and %d rollbacks compared", restores.restoreCount, restores.rollbackCount)

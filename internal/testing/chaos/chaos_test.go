@@ -7,8 +7,6 @@ import (
 	"math"
 	"os"
 	"path/filepath"
-	"runtime/debug"
-	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -31,7 +29,7 @@ func TestShortRunKeepsEveryPromise(t *testing.T) {
 	t.Log(result)
 	require.NoError(t, result.Err())
 	require.Empty(t, result.Directory)
-	for _, name := range []string{"kill", "pause", "transfer", "split", "merge", "idle-connections"} {
+	for _, name := range []string{"kill", "pause", "transfer", "split", "merge", "idle-connections", "delay-requests", "duplicate-requests"} {
 		require.Positive(t, result.Faults[name].EffectCount, "fault %s", name)
 	}
 	require.Len(t, result.Intervals, 6)
@@ -54,15 +52,22 @@ func TestMergesCompleteBetweenKillsAndPauses(t *testing.T) {
 	config := DefaultConfig()
 	config.Binary, config.Duration, config.Seed, config.Rate = clustertest.BuildBinary(t), 30*time.Second, 1, 1000
 	config.Faults, config.Timeline = []string{"kill", "pause", "transfer", "split", "merge"}, t.Output()
-	// The race detector slows a merge to about the time between two faults, so only the build without it must complete one within Duration.
-	if build, _ := debug.ReadBuildInfo(); slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
-		config.MaxExtension = 2 * time.Minute
-	}
 	result, err := Run(t.Context(), config)
 	require.NoError(t, err)
 	t.Log(result)
 	require.NoError(t, result.Err())
 	require.Positive(t, result.Faults["merge"].EffectCount)
+}
+
+func TestLateAndRefusedRequestsApplyAtMostOnceWithLittleMemory(t *testing.T) {
+	config := DefaultConfig()
+	config.Binary, config.Duration, config.Seed, config.Rate = clustertest.BuildBinary(t), 25*time.Second, 1, 500
+	config.NodeCount, config.Memory, config.Timeline = 3, "64MiB", t.Output()
+	config.Faults = []string{"delay-requests", "duplicate-requests", "burst-requests", "slow-disk", "transfer"}
+	result, err := Run(t.Context(), config)
+	require.NoError(t, err)
+	require.NoError(t, result.Err(), "%s", result)
+	require.Positive(t, result.OverloadedAddCount)
 }
 
 func TestServiceReturnsWhileANodeIsHalfConnected(t *testing.T) {

@@ -35,6 +35,7 @@ type cluster struct {
 	nodes     []*node
 	operator  *localcluster.Operator
 	client    *client.Client
+	probe     *probe
 	// retainedSpan is that of the probe's tenant with its own retention. No merge across its ends can complete.
 	retainedSpan keyspace.Span
 	// observerMutex keeps a kill of all nodes apart from a rollback, which is detected
@@ -65,15 +66,6 @@ func (c *cluster) injectFaults(ctx context.Context) {
 		})
 	}
 	running.Wait()
-}
-
-// waitForSelectedFaults returns once each kind in Config.Faults has had an effect, or ctx is done.
-func (c *cluster) waitForSelectedFaults(ctx context.Context) {
-	for slices.ContainsFunc(c.config.Faults, func(name string) bool { return c.recorder.getFaultCount(name).EffectCount == 0 }) {
-		if !sleep(ctx, pollInterval) {
-			return
-		}
-	}
 }
 
 // drawNodes returns count distinct nodes, in the order of c.nodes.

@@ -35,10 +35,10 @@ type Config struct {
 	NodeCount, ShardCount int
 	// Rate is the number of operations offered each second.
 	Rate float64
+	// Memory is each node's --memory.
+	Memory string
 	// Faults lists the kinds to inject. Empty selects all.
 	Faults []string
-	// MaxExtension is how long the faults and the probe continue after Duration, while a kind in Faults has had no effect.
-	MaxExtension time.Duration
 	// Timeline receives one line for each fault and phase, as it happens.
 	Timeline io.Writer
 }
@@ -46,7 +46,7 @@ type Config struct {
 // DefaultConfig returns a run of all faults with a fresh seed. The caller sets Binary.
 func DefaultConfig() Config {
 	return Config{
-		Duration: time.Minute, Seed: rand.Uint64(), NodeCount: 5, ShardCount: 12,
+		Duration: time.Minute, Seed: rand.Uint64(), NodeCount: 5, ShardCount: 12, Memory: "512MiB",
 		Rate: float64(min(ratePerCore*runtime.GOMAXPROCS(0), maxDefaultRate)), Timeline: io.Discard,
 	}
 }

@@ -31,11 +31,15 @@ func (c *cluster) holdFaults(ctx context.Context, nodes []*node, duration time.D
 func (c *cluster) partition(ctx context.Context, e *event, side, peers []*node) bool {
 	duration := drawDuration(e.Rand, 500*time.Millisecond, 5*time.Second)
 	c.recorder.logf(e.name, "%s from %s for %s", formatNames(side), formatNames(peers), duration)
-	var addresses []string
-	for _, peer := range peers {
-		addresses = append(addresses, peer.Address)
-	}
+	addresses := listAddresses(peers)
 	return c.holdFaults(ctx, side, duration, func(f *injectedFaults) { f.blockedPeers = addresses }, func(f *injectedFaults) { f.blockedPeers = nil })
+}
+
+func listAddresses(nodes []*node) (addresses []string) {
+	for _, n := range nodes {
+		addresses = append(addresses, n.Address)
+	}
+	return addresses
 }
 
 func (c *cluster) listOtherNodes(excluded ...*node) []*node {

@@ -42,6 +42,9 @@ type probe struct {
 	operator *localcluster.Operator
 	// router sends the writes. It has seen no read, so its first_attempt cannot lift a write above one.
 	router *router.Router
+	// network is the router's Caller.
+	network *unreliableCaller
+	api     *apiClient
 	// db sends the transactions through router.
 	db *kvclient.DB
 	// client sends the multi-gets.
@@ -49,6 +52,9 @@ type probe struct {
 	writer  *history.Writer
 	origin  time.Time
 	tenants []client.TenantInfo
+	quotas  quotaTenants
+	// recentTimestamp is that of the last successful put.
+	recentTimestamp atomic.Uint64
 	// watchedCount counts the events that the watches have recorded.
 	watchedCount atomic.Int64
 	// committedCount counts the transactions that have succeeded.
@@ -62,10 +68,10 @@ func formatProbeTenant(index int) string { return fmt.Sprint("probe-", index) }
 
 func formatProbeKey(index int) []byte { return fmt.Appendf(nil, "key-%02d", index) }
 
-// openProbe creates the tenants and the history file at path. The caller closes p.writer.
+// openProbe creates the tenants and the history file at path. The caller closes p.writer and p.api.
 func openProbe(ctx context.Context, c *cluster, path string) (p *probe, err error) {
-	p = &probe{operator: c.operator, client: c.client, origin: time.Now()}
-	p.router = router.New(router.Config{Caller: c.operator.Pool, Runtime: task.System{}, Seeds: c.Endpoints()})
+	p = &probe{operator: c.operator, client: c.client, origin: time.Now(), network: &unreliableCaller{Caller: c.operator.Pool}}
+	p.router = router.New(router.Config{Caller: p.network, Runtime: task.System{}, Seeds: c.Endpoints()})
 	p.db = kvclient.New(p.router, task.System{})
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
@@ -76,6 +82,10 @@ func openProbe(ctx context.Context, c *cluster, path string) (p *probe, err erro
 		}
 		p.tenants = append(p.tenants, tenant.Info())
 	}
+	if p.api, err = openAPIClient(ctx, c); err != nil {
+		return nil, err
+	}
+	p.recentTimestamp.Store(uint64(p.api.tenant.CreatedAt))
 	if err := p.splitTenants(ctx); err != nil {
 		return nil, err
 	}
@@ -97,14 +107,27 @@ func openProbe(ctx context.Context, c *cluster, path string) (p *probe, err erro
 	}
 	change.Invoked, change.Returned = p.readTime(), p.readTime()
 	p.writer.Finish(0, change)
-	return p, nil
+	return p, p.createQuotaTenants(ctx)
+}
+
+// getRecentTimestamp returns a timestamp that the cluster has issued, for a first attempt.
+func (p *probe) getRecentTimestamp() hlc.Timestamp { return hlc.Timestamp(p.recentTimestamp.Load()) }
+
+// checkActivity requires that watches and transactions have succeeded so far.
+func (p *probe) checkActivity(r *recorder) error {
+	watchedCount, committedCount := p.watchedCount.Load(), p.committedCount.Load()
+	r.logf("probe", "%d events watched, and %d transactions committed", watchedCount, committedCount)
+	if watchedCount == 0 || committedCount == 0 {
+		return fmt.Errorf("during the faults, watches delivered %d events and %d transactions committed, expected some of both", watchedCount, committedCount)
+	}
+	return nil
 }
 
 func (p *probe) readTime() history.Time {
 	return history.Time(p.origin.UnixNano()).Add(time.Since(p.origin))
 }
 
-// run returns after ctx is done.
+// run returns after ctx is done, and the delayed requests have been answered.
 func (p *probe) run(ctx context.Context, seed uint64) {
 	var workers sync.WaitGroup
 	for index := range uint64(probeConcurrency) {
@@ -125,8 +148,13 @@ func (p *probe) run(ctx context.Context, seed uint64) {
 	for index := range uint64(transactionConcurrency) {
 		workers.Go(func() { p.runTransactions(ctx, rand.New(rand.NewPCG(seed, 2*probeConcurrency+index))) })
 	}
+	for index := range uint64(additionConcurrency) {
+		workers.Go(func() { p.runAdditions(ctx, rand.New(rand.NewPCG(seed, 3*probeConcurrency+index))) })
+	}
+	workers.Go(func() { p.exceedQuotas(ctx, rand.New(rand.NewPCG(seed, 4*probeConcurrency))) })
 	p.startWatches(ctx, seed, workers.Go)
 	workers.Wait()
+	p.network.delayed.Wait()
 }
 
 // followCursor scans the changes of tenant until ctx is done. No fault of a run changes the history, so it records each refusal that says so.
@@ -217,26 +245,31 @@ func (p *probe) put(ctx context.Context, key keyspace.Key, value []byte) {
 	p.putWithExpiry(ctx, key, value, nil)
 }
 
-func (p *probe) putWithExpiry(ctx context.Context, key keyspace.Key, value []byte, expiry *wire.Expiry) {
+func (p *probe) putWithExpiry(ctx context.Context, key keyspace.Key, value []byte, expiry *wire.Expiry) *wire.Response {
 	request := localcluster.MakeRequest(wire.Operation_OPERATION_PUT, key)
 	request.Value, request.Expiry = value, expiry
 	r := &history.Record{
 		Kind:       history.KindPut,
-		Tenant:     key.Tenant(),
-		Key:        string(request.Key),
 		Digest:     history.ComputeDigest(value),
 		ValueBytes: int32(len(value)),
 		TimeToLive: expiry.GetTTL(),
 		ExpiresAt:  hlc.Timestamp(expiry.GetTimestamp()),
-		Invoked:    p.readTime(),
 	}
+	return p.write(ctx, request, r)
+}
+
+// write sends request, and completes and records r.
+func (p *probe) write(ctx context.Context, request *wire.Request, r *history.Record) *wire.Response {
+	r.Tenant, r.Key, r.Invoked = keyspace.TenantID(request.TenantId), string(request.Key), p.readTime()
 	id, receipt := p.writer.Begin(r), &router.Receipt{}
 	response := p.router.Do(router.WithReceipt(ctx, receipt), request)
 	r.Code, r.Shard, r.Returned = response.Code, receipt.Shard(), p.readTime()
 	if r.IsServed() {
 		r.Timestamp = hlc.Timestamp(response.Timestamp)
+		p.recentTimestamp.Store(response.Timestamp)
 	}
 	p.writer.Finish(id, r)
+	return response
 }
 
 // get completes and records r, which may have At and IsFinal. It reads from the leader if replica is 0.
@@ -274,5 +307,5 @@ func (p *probe) readBack(ctx context.Context) (err error) {
 			err = p.get(ctx, keyspace.MakeKey(tenant.ID, formatProbeKey(index)), &history.Record{IsFinal: true}, 0)
 		}
 	}
-	return cmp.Or(p.deletionErr, err, p.awaitExpiries(ctx), p.readBackTransactions(ctx))
+	return cmp.Or(p.deletionErr, err, p.awaitExpiries(ctx), p.scanTenants(ctx))
 }

@@ -75,8 +75,7 @@ func markPrevented(err error) error {
 func (r *restorer) restoreAndRollBack(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, restoreTimeout)
 	defer cancel()
-	// A copy of the first tenant would get its retention, and so add shards, even during the last comparison of the replicas.
-	source := r.tenants[1+r.random.IntN(len(r.tenants)-1)]
+	source := r.tenants[r.random.IntN(len(r.tenants))]
 	window, err := r.waitForWindow(ctx, source.CreatedAt)
 	if err != nil {
 		return err

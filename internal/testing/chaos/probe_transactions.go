@@ -2,9 +2,9 @@ package chaos
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"time"
 
@@ -12,6 +12,7 @@ import (
 	"github.com/driftproof/driftproof/internal/base/hlc"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/kvclient"
+	"github.com/driftproof/driftproof/internal/kvclient/router"
 	"github.com/driftproof/driftproof/internal/testing/history"
 	"github.com/driftproof/driftproof/internal/testing/transactions"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -38,7 +39,7 @@ func (r probeReader) Scan(keys history.Range, at hlc.Timestamp) *history.Record 
 
 // splitTenants puts each tenant in two shards, so that transactions span shards without the split fault.
 func (p *probe) splitTenants(ctx context.Context) error {
-	for _, tenant := range p.tenants {
+	for _, tenant := range append(slices.Clone(p.tenants), p.api.tenant) {
 		if err := p.operator.Split(ctx, keyspace.MakeKey(tenant.ID, formatProbeKey(probeKeyCount/2))); err != nil {
 			return fmt.Errorf("split a probe tenant: %w", err)
 		}
@@ -57,46 +58,52 @@ func (p *probe) runTransactions(ctx context.Context, random *rand.Rand) {
 		if cancel(); transaction == nil {
 			continue
 		}
-		id, startedAt, isRepeated := random.Uint64()|1, time.Now(), random.IntN(4) == 0
+		id, calling, isRepeated := random.Uint64()|1, ctx, random.IntN(4) == 0
 		if isRepeated {
-			transaction.IdempotencyKey = strconv.FormatUint(id, 10)
+			// A delayed request can arrive after the retention, which only its first attempt reveals.
+			transaction.IdempotencyKey, calling = strconv.FormatUint(id, 10), router.WithCallerFirstAttempt(ctx, p.getRecentTimestamp())
 		}
-		outcome := p.transact(ctx, tenant, transaction, id)
-		// The idempotency key lasts for the retention.
-		if isRepeated && time.Since(startedAt) < retention-operationTimeout-maxReadAhead &&
-			p.transact(ctx, tenant, transaction, id) == wire.Code_CODE_OUTCOME_UNKNOWN {
+		outcome := wire.CodeOf(p.transact(calling, operationTimeout, tenant, transaction, id))
+		if isRepeated && wire.CodeOf(p.transact(calling, operationTimeout, tenant, transaction, id)) == wire.Code_CODE_OUTCOME_UNKNOWN {
 			outcome = wire.Code_CODE_OUTCOME_UNKNOWN
 		}
 		release(outcome)
 	}
 }
 
-func (p *probe) transact(ctx context.Context, tenant client.TenantInfo, transaction *kvclient.Transaction, id uint64) wire.Code {
-	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
+func (p *probe) transact(ctx context.Context, timeout time.Duration, tenant client.TenantInfo, transaction *kvclient.Transaction, id uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	err := p.recordTransaction(tenant, transaction, id, func() (kvclient.TransactionResult, error) {
+		return p.db.NewSession(0).PinTenant(kvclient.TenantInfo(tenant)).Transact(ctx, transaction)
+	})
+	if err == nil {
+		p.committedCount.Add(1)
+	}
+	return err
+}
+
+// recordTransaction records one call of send.
+func (p *probe) recordTransaction(tenant client.TenantInfo, transaction *kvclient.Transaction, id uint64,
+	send func() (kvclient.TransactionResult, error),
+) error {
 	recording := transactions.NewRecording(transaction, id)
 	recording.Call.Tenant, recording.Call.Invoked = tenant.ID, p.readTime()
 	callIDs := make([]history.CallID, 1+len(transaction.Items)) // Those of the checks stay 0.
 	for index, r := range recording.ListPending() {
 		callIDs[index] = p.writer.Begin(r)
 	}
-	result, err := p.db.NewSession(0).PinTenant(kvclient.TenantInfo(tenant)).Transact(ctx, transaction)
+	result, err := send()
 	recording.Call.Returned = p.readTime()
 	for index, r := range recording.Finish(result, err) {
 		p.writer.Finish(callIDs[index], r)
 	}
-	if err == nil {
-		p.committedCount.Add(1)
-	}
-	return wire.CodeOf(err)
+	return err
 }
 
-// readBackTransactions requires that transactions have committed. Its scans read the counters, and would wait for any write lock that remains.
-func (p *probe) readBackTransactions(ctx context.Context) error {
-	if p.committedCount.Load() == 0 {
-		return errors.New("no transaction has committed")
-	}
-	for _, tenant := range p.tenants {
+// scanTenants reads the counters and the other keys that readBack does not name. It would wait for any write lock that remains.
+func (p *probe) scanTenants(ctx context.Context) error {
+	for _, tenant := range slices.Concat(p.tenants, []client.TenantInfo{p.api.tenant, p.quotas.busy, p.quotas.filled, p.quotas.throttled}) {
 		scan := p.scanKeys(ctx, p.client.OpenTenant(tenant), nil, nil, &history.Record{IsFinal: true})
 		if !scan.IsServed() {
 			return fmt.Errorf("the final scan has failed: %s", scan)

@@ -40,6 +40,8 @@ type Result struct {
 	Summary *workload.Summary `json:"summary"`
 	Report  *checker.Report   `json:"report"`
 	Checks  []Check           `json:"checks"`
+	// OverloadedAddCount is the number of additions over gRPC that were refused as overloaded.
+	OverloadedAddCount int `json:"overloaded_add_count"`
 	// Intervals divide the time under faults.
 	Intervals []Interval `json:"intervals"`
 	// Trends is empty if there are too few intervals.

@@ -43,8 +43,11 @@ var lanes = []lane{
 	}},
 	{"impairment", 4 * time.Second, impairmentFaults},
 	{"client", 10 * time.Second, []fault{{"idle-connections", (*cluster).leakConnections}}},
-	{"leader", time.Second, []fault{transferFault}},
-	{"reshape", time.Second, []fault{splitFault, mergeFault}},
+	{"request", 2 * time.Second, []fault{newRequestFault("delay-requests", 3*retention), newRequestFault("duplicate-requests", probeInterval)}},
+	{"burst", 15 * time.Second, []fault{{"burst-requests", (*cluster).sendBurst}}},
+	{"leader", time.Second, []fault{newShardFault("transfer", requestTimeout, (*cluster).transferLeader)}},
+	{"split", time.Second, []fault{newShardFault("split", requestTimeout, (*cluster).splitShard)}},
+	{"merge", time.Second, []fault{mergeFault}},
 }
 
 // ListFaults returns the names of all kinds of fault.

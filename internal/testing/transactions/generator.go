@@ -140,11 +140,9 @@ func (g *Generator) drawValue() []byte {
 
 // drawCounterItems adds to one to three counters, and sometimes sets or deletes one instead.
 func (g *Generator) drawCounterItems(transaction *kvclient.Transaction) (release func(wire.Code)) {
-	var releases []func(wire.Code)
-	for range 1 + g.Random.IntN(3) {
-		key, releaseKey := g.Counters.acquireKey(g.DrawKey())
-		item, amount := kvclient.TransactionItem{}, g.Random.Int64N(2*maxAmount)-maxAmount
-		switch item.Key, releases = []byte(key), append(releases, releaseKey); g.Random.IntN(32) {
+	return g.drawCounters(1+g.Random.IntN(3), func(key string) {
+		item, amount := kvclient.TransactionItem{}, g.drawAmount()
+		switch item.Key = []byte(key); g.Random.IntN(32) {
 		case 0:
 			item.Value = wire.FormatCounter(amount)
 		case 1:
@@ -157,6 +155,29 @@ func (g *Generator) drawCounterItems(transaction *kvclient.Transaction) (release
 		if appendItem(transaction, item); g.drawBool(0.2) {
 			g.Reader.Get(key, 0)
 		}
+	})
+}
+
+// DrawAdditions returns a transaction of up to itemCount adds without a floor. Counters that get no other write
+// are checked exactly, because no overwrite with an unknown outcome can explain their values.
+func (g *Generator) DrawAdditions(itemCount int) (transaction *kvclient.Transaction, release func(wire.Code)) {
+	transaction = &kvclient.Transaction{}
+	return transaction, g.drawCounters(itemCount, func(key string) {
+		item := kvclient.TransactionItem{Addition: &kvclient.Addition{Amount: g.drawAmount()}}
+		item.Key = []byte(key)
+		appendItem(transaction, item)
+	})
+}
+
+func (g *Generator) drawAmount() int64 { return g.Random.Int64N(2*maxAmount) - maxAmount }
+
+// drawCounters calls addItem with each of count counters.
+func (g *Generator) drawCounters(count int, addItem func(key string)) (release func(wire.Code)) {
+	var releases []func(wire.Code)
+	for range count {
+		key, releaseKey := g.Counters.acquireKey(g.DrawKey())
+		releases = append(releases, releaseKey)
+		addItem(key)
 	}
 	return func(code wire.Code) {
 		for _, releaseKey := range releases {
