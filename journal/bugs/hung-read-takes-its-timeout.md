@@ -14,4 +14,5 @@ so the rules for syncs apply: the leaderships move if the majority's disks are m
 
 **Tests.** `TestHungReadCountsAsAStall`, `TestSlowReadsAreNoStall` and `TestAbortEndsOnlyTheLocalCallsInProgress`. The first used to block a task of the pool without a read. It now blocks a file under a real get, and also checks the leaderships, the silence and the recovery.
 
-**Cost.** Two atomic additions for each read of a file, and an entry in a map for each call of a node to itself. Reads of the Raft log are not timed.
+**Cost.** A read of a file takes 16 ns more. On a contended host, `BenchmarkGetBeyondCache` took 17 to 22 µs in five runs before, and 18 to 29 in six afterwards. Its profiles show no cause, and each run builds other tables.
+A call of a node to itself needs an entry in a map, and took 0.6 to 1.1 µs instead of 0.5 to 0.9. Reads of the Raft log are not timed.
