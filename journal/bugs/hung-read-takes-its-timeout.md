@@ -8,6 +8,8 @@ A request that the stalled node had itself received over HTTP or gRPC uses no st
 **Fix.** The engine counts the reads of its files in two generations, without a clock. Each tick starts a new generation once the older one has ended. A read that lasts 2 s counts as a sync of that age,
 so the rules for syncs apply: the leaderships move if the majority's disks are much faster, and from 3 s the node counts as down unless a shard needs it. The stall ends the client streams, and now the node's calls to itself too.
 
+**Regression.** A silent node stayed silent until its disk answered. That costs nothing beside a hung sync, but an independent model showed that one hung read, and then a stop of another node, failed every request. Only a hung sync keeps the silence now.
+
 **Options.** Timing whole gets or scans would make a node count as stalled when its disk is only busy. Making the node silent without reporting the age to its peers would silence all nodes when shared storage hangs.
 
 **Measured.** In three real processes whose build blocked the leader's reads of files, a get through another node succeeded after 3.0 s. One through the hung node failed after 5.0 s, and with the abort of local calls succeeded after 2.9 s.

@@ -139,5 +139,8 @@ func (h *heartbeats) updateDiskHang() {
 		return member.Node() != s.config.Node && peer.IsAlive() && peer.SyncLatency <= lease.MaxFastSyncLatency
 	}
 	needsNode := func(replica *shard.Replica) bool { return !replica.Status().Descriptor.HasQuorum(isFastPeer) }
-	h.isDiskHung.Store(s.getDiskStallAge(s.config.Clock.Read()) >= diskHangTimeout && (h.isDiskHung.Load() || !slices.ContainsFunc(s.registry.list(), needsNode)))
+	// Beside a hung read the node can still acknowledge writes, so it returns as soon as a shard needs it.
+	now := s.config.Clock.Read()
+	staysSilent := h.isDiskHung.Load() && s.syncer.getSyncAge(now) >= diskHangTimeout
+	h.isDiskHung.Store(staysSilent || (s.getDiskStallAge(now) >= diskHangTimeout && !slices.ContainsFunc(s.registry.list(), needsNode)))
 }

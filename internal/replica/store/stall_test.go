@@ -82,6 +82,10 @@ func TestHungReadCountsAsAStall(t *testing.T) {
 		require.True(f, f.store.readConditions().IsDiskStalled, "the leaderships stay")
 		require.Nil(f, f.store.heartbeats.makeHeartbeat(2, heartbeatReply), "the node does not count as down")
 
+		f.stopPeer(3)
+		f.advanceTime()
+		require.NotNil(f, f.store.heartbeats.makeHeartbeat(2, heartbeatReply), "the node stays down although its shard needs it")
+
 		isResumed.Store(true)
 		f.advanceTime()
 		require.True(f, isFinished.Load())
