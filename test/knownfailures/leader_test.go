@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftproof/driftproof/internal/testing/faults"
 	"github.com/driftproof/driftproof/internal/tools/localcluster"
 	"github.com/driftproof/driftproof/internal/wire"
 	"github.com/driftproof/driftproof/test/harness"
@@ -40,14 +41,19 @@ func TestRow04LeaseNeverShrinksOnSlowDisk(t *testing.T) {
 }
 
 // The target is paused, so the message that tells it to campaign waits in its socket past the transfer's timeout.
+// The former leader's clock steps back when it is isolated, so that its ceiling outlasts its lease.
 func TestRow05LateTransferLeavesNoStaleLease(t *testing.T) {
-	const holdDuration = 2 * time.Second
+	const holdDuration, clockOffset = 2 * time.Second, 300 * time.Millisecond
 	t.Parallel()
 	f := startFixture(t, localcluster.Config{})
 	f.pauseBalancing()
 	load := f.startRegister()
 	for round := range 3 {
 		former, target, third := f.Nodes[round], f.Nodes[(round+1)%3], f.Nodes[(round+2)%3]
+		setClockOffset := func(offset time.Duration) {
+			f.setFaults(former, faults.Settings{ClockOffsetMS: new(offset.Milliseconds())})
+		}
+		setClockOffset(clockOffset)
 		harness.WaitUntil(t, "a transfer to a paused node starts", func() bool {
 			require.NoError(t, target.Resume())
 			f.transferLeader(registerKey, former)
@@ -56,14 +62,21 @@ func TestRow05LateTransferLeavesNoStaleLease(t *testing.T) {
 			return f.operator.StartTransfer(f.withTimeout(attemptTimeout), f.makeKey(registerKey), f.findNodeID(target)) == nil
 		})
 		time.Sleep(holdDuration)
+		f.transferLeader(registerKey, former) // The third node may have won the election.
+		load.waitForProgress()
 		harness.SetBlockedPeers(t, former, third)
 		require.NoError(t, target.Resume())
 		f.isolate(former)
+		setClockOffset(-clockOffset)
 
 		written := f.owner.MakePut("key", fmt.Sprint(round)).RequireSuccess(t, target)
-		stale := f.owner.MakeGet("key").AddParameter("timeout", "300ms").Send(t.Context(), former)
-		require.True(t, stale.IsRetryable(), "the isolated node answered after the write at %s: %s", written.Timestamp, stale)
+		get := f.owner.MakeGet("key").AddParameter("timeout", "300ms")
+		for _, request := range []harness.Request{get.AddParameter("consistency", "lease"), get} {
+			stale := request.Send(t.Context(), former)
+			require.True(t, stale.IsRetryable(), "the isolated node answered after the write at %s: %s", written.Timestamp, stale)
+		}
 		load.waitForProgress()
+		setClockOffset(0)
 		harness.SetBlockedPeers(t, former)
 	}
 	load.check()

@@ -40,7 +40,9 @@ func (f *fixture) startRegister() *register {
 	shard := f.locate(registerKey).Shard.ShardId
 	for _, node := range f.Nodes {
 		id := f.findNodeID(node)
-		r.stops = append(r.stops, f.startLoop(10*time.Millisecond, func(ctx context.Context) { r.read(ctx, shard, id) }))
+		for _, allowsLease := range []bool{false, true} {
+			r.stops = append(r.stops, f.startLoop(10*time.Millisecond, func(ctx context.Context) { r.read(ctx, shard, id, allowsLease) }))
+		}
 	}
 	return r
 }
@@ -51,9 +53,9 @@ func (r *register) write(ctx context.Context) {
 	}
 }
 
-func (r *register) read(ctx context.Context, shard uint64, node keyspace.NodeID) {
+func (r *register) read(ctx context.Context, shard uint64, node keyspace.NodeID, allowsLease bool) {
 	request, acknowledged := r.makeRequest(wire.Operation_OPERATION_GET, registerKey), r.acknowledged.Load()
-	request.ShardId = shard
+	request.ShardId, request.AllowLease = shard, allowsLease
 	response := r.operator.DoOnNode(ctx, node, request)
 	if response.Code != wire.Code_CODE_OK {
 		assert.NotEqual(r.t, wire.Code_CODE_KEY_NOT_FOUND, response.Code, "read on node %d", node)

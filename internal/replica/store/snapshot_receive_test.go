@@ -1,6 +1,7 @@
 package store
 
 import (
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -14,21 +15,22 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// compactionBlocker blocks the engine's compactions until isReleased is set.
-type compactionBlocker struct {
+// tableBlocker blocks the engine's tables of one category until isReleased is set.
+type tableBlocker struct {
 	vfs.FS
+	category   vfs.DiskWriteCategory
 	isReleased atomic.Bool
 }
 
-func (b *compactionBlocker) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	for category == "pebble-compaction" && !b.isReleased.Load() {
+func (b *tableBlocker) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	for category == b.category && !b.isReleased.Load() {
 		time.Sleep(time.Second)
 	}
 	return b.FS.Create(name, category)
 }
 
 func TestSnapshotWaitsWhileCompactionsAreBehind(t *testing.T) {
-	blocker := &compactionBlocker{FS: vfs.NewMem()}
+	blocker := &tableBlocker{FS: vfs.NewMem(), category: "pebble-compaction"}
 	runWithEngineFS(t, blocker, func(f *storeFixture) {
 		defer blocker.isReleased.Store(true)
 		engine := f.config.Engine
@@ -57,7 +59,7 @@ func TestSnapshotWaitsWhileCompactionsAreBehind(t *testing.T) {
 }
 
 func TestInstallationWaitsForCompactionsOnlyBesideRequests(t *testing.T) {
-	blocker := &compactionBlocker{FS: vfs.NewMem()}
+	blocker := &tableBlocker{FS: vfs.NewMem(), category: "pebble-compaction"}
 	runWithEngineFS(t, blocker, func(f *storeFixture) {
 		defer blocker.isReleased.Store(true)
 		engine := f.config.Engine
@@ -93,6 +95,44 @@ func TestInstallationWaitsForCompactionsOnlyBesideRequests(t *testing.T) {
 		f.store.scheduler.Finish(request, &wire.Response{}, f.Read().Monotonic, 0)
 		require.Zero(f, measureDelay(), "without requests, delayed writes cost nothing")
 	})
+}
+
+func TestSmallSnapshotWaitsWhileAFlushIsBehind(t *testing.T) {
+	for _, blockedDuration := range []time.Duration{2 * time.Second, 2 * maxCompactionWait} {
+		blocker := &tableBlocker{FS: vfs.NewMem(), category: "pebble-memtable-flush"}
+		blocker.isReleased.Store(true) // The fixture flushes.
+		runWithEngineFS(t, blocker, func(f *storeFixture) {
+			blocker.isReleased.Store(false)
+			defer blocker.isReleased.Store(true)
+			engine, parts := f.config.Engine, f.exportParts()
+			state := parts[0].Header.State
+			state.AppliedIndex += 10
+			for _, part := range parts[:2] {
+				require.NoError(f, <-f.startPart(part))
+			}
+			for index := 0; !engine.IsFlushBehind(); index++ {
+				require.Less(f, index, 10_000, "the flushes are never behind")
+				batch := engine.NewBatch()
+				batch.PutVersion(testShard, 1, fmt.Append(nil, index), mvcc.Version{Timestamp: 1, Value: make([]byte, 1<<10)}, keyspace.RequestID{})
+				require.NoError(f, batch.Commit())
+			}
+			isCommitted := func() bool {
+				shards, err := engine.LoadShards()
+				require.NoError(f, err)
+				return shards[0].State.AppliedIndex == state.AppliedIndex
+			}
+			result := f.startPart(parts[2])
+			f.runUnlocked(func() { time.Sleep(min(blockedDuration, maxCompactionWait) - time.Millisecond) })
+			require.False(f, isCommitted(), "the snapshot has added to the memtables of a late flush")
+
+			blocker.isReleased.Store(blockedDuration < maxCompactionWait)
+			f.runUnlocked(func() { time.Sleep(time.Second) })
+			require.True(f, isCommitted(), "the snapshot waits beyond the flush, or beyond maxCompactionWait")
+			blocker.isReleased.Store(true)
+			f.runUnlocked(func() { require.NoError(f, <-result) })
+			require.Zero(f, engine.Metrics().Ingest.Count)
+		})
+	}
 }
 
 func TestSmallSnapshotIsAcknowledgedOnlyAfterASpacedFlush(t *testing.T) {

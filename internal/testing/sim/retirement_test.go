@@ -78,7 +78,8 @@ func TestLateAdditionOfARetiredNodeLosesNoWrite(t *testing.T) {
 		id := retired.id
 		_, err := f.client.session.SetNodeMode(t.Context(), id, wire.NodeMode_NODE_MODE_DECOMMISSIONED.Enum())
 		require.NoError(c, err)
-		c.WaitUntil("the node is retired", func() bool {
+		// A node forgets the address of a retired one at its next report, so the calls must stop before that.
+		f.waitForStep("the node is retired", func() bool {
 			return !slices.ContainsFunc(f.client.mustGetStatus().Nodes, func(node *wire.NodeStatus) bool { return node.Node.Id == uint64(id) && !node.Retired })
 		})
 		// Without reports, the controller does not remove the learner.

@@ -40,7 +40,7 @@ func runScenarioWithSeeds(t *testing.T, count uint64, config Config, script func
 	t.Parallel()
 	for _, seed := range listSeeds(*firstSeed, count) {
 		config.Seed, config.Trace = seed, getTraceOutput()
-		require.NoError(t, RunScript(config, script).Err, "seed %d", seed)
+		require.NoError(t, runWithBothInstallations(config, script).Err, "seed %d", seed)
 	}
 }
 

@@ -150,6 +150,24 @@ type Cluster struct {
 	errors                       []error
 }
 
+// runWithBothInstallations is RunScript. If a Raft snapshot may have been installed as a batch, a second run ingests each as tables.
+func runWithBothInstallations(config Config, script func(*Cluster)) Result {
+	result := RunScript(config, script)
+	if result.Err != nil || config.MaxBatchedImportBytes != 0 || result.Counts["Raft snapshot installed"] == 0 {
+		return result
+	}
+	config.MaxBatchedImportBytes = 1
+	second := RunScript(config, script)
+	for name, count := range second.Counts {
+		result.Counts[name] += count
+	}
+	result.TraceHash += second.TraceHash
+	if second.Err != nil {
+		result.Err = fmt.Errorf("in the second run, which ingests every Raft snapshot: %w", second.Err)
+	}
+	return result
+}
+
 // RunScript starts and initializes a cluster, runs script, and then checks recovery and the history.
 func RunScript(config Config, script func(*Cluster)) Result {
 	c := newCluster(config.withDefaults())

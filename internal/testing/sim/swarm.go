@@ -114,7 +114,7 @@ func drawConfig(random *rand.Rand) Config {
 func runSwarm(config Config, seed uint64, trace io.Writer, run func(*swarm)) Result {
 	description := fmt.Sprintf("%+v", config)
 	config.Seed, config.Trace = seed, trace
-	return RunScript(config, func(c *Cluster) {
+	return runWithBothInstallations(config, func(c *Cluster) {
 		c.Logf("configuration: %s", description)
 		run(newSwarm(c))
 	})
