@@ -218,6 +218,16 @@ func (c *cluster) claimAddress(node *wire.Node, now time.Time) error {
 	return nil
 }
 
+// findJoinedID returns the ID of the member that has registered this start of node, or 0.
+func (c *cluster) findJoinedID(node *wire.Node) uint64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if entry := c.findByToken(node.DiskToken); entry != nil && !entry.isRetired && entry.node.StartCount >= node.StartCount {
+		return entry.node.Id
+	}
+	return 0
+}
+
 // isRegistered reports whether registering node would leave its record unchanged.
 func (c *cluster) isRegistered(node *wire.Node) bool {
 	c.mutex.Lock()

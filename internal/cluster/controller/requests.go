@@ -168,13 +168,18 @@ func (s *termState) joinNode(ctx context.Context, node *wire.Node) (*wire.Contro
 	if err := s.checkGrowth(ctx, node); err != nil {
 		return nil, err
 	}
-	stored, err := s.registerNode(ctx, node)
-	if err != nil {
-		return nil, err
+	// A repeat writes nothing, as in applyReport. Its transaction could follow that of a displaced node's return, and undo it.
+	id := s.cluster.findJoinedID(node)
+	if id == 0 {
+		stored, err := s.registerNode(ctx, node)
+		if err != nil {
+			return nil, err
+		}
+		id = stored.Node.Id
+		s.config.Logger.Info("a node joined", "node_id", id, "address", node.Address, "replaced_node_id", stored.ReplacedNodeId)
 	}
-	s.config.Logger.Info("a node joined", "node_id", stored.Node.Id, "address", node.Address, "replaced_node_id", stored.ReplacedNodeId)
 	directory, _ := s.cluster.getDirectory(false, s.config.Runtime.Now())
-	return &wire.ControlResponse{NodeId: stored.Node.Id, Directory: directory, ClusterVersion: s.encodeClusterVersion()}, nil
+	return &wire.ControlResponse{NodeId: id, Directory: directory, ClusterVersion: s.encodeClusterVersion()}, nil
 }
 
 func (s *termState) registerNode(ctx context.Context, node *wire.Node) (*wire.NodeRecord, error) {
