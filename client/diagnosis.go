@@ -70,7 +70,7 @@ func (c *Client) GetLogging(ctx context.Context, nodeID uint64) (Logging, error)
 }
 
 // SetLogging applies the nonzero settings of change to change.NodeID, or to all nodes if that is 0. They last until a node's next start.
-// Check FailedNodes in the result. After an error, some nodes may have applied the change.
+// Check FailedNodes in the result. After [ErrOutcomeUnknown], some nodes may have applied the change.
 func (c *Client) SetLogging(ctx context.Context, change NodeLogging) (Logging, error) {
 	logging, err := c.session.SetLogging(ctx, change)
 	return logging, wrapError(ctx, err)

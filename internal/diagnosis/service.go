@@ -133,7 +133,9 @@ func surveyNodes(ctx context.Context, cluster Cluster, nodes []*wire.Node, reque
 		mutex.Lock()
 		defer mutex.Unlock()
 		if err := response.DecodeResult(answer); err != nil {
-			lastError = wire.Errorf(wire.CodeOf(err), "node %d: %s", node.Id, wire.ErrorResponse(err).Message)
+			if wire.CodeOf(lastError) != wire.Code_CODE_OUTCOME_UNKNOWN { // Any other code says that no node has applied a change.
+				lastError = wire.Errorf(wire.CodeOf(err), "node %d: %s", node.Id, wire.ErrorResponse(err).Message)
+			}
 			result.FailedNodes = append(result.FailedNodes, &wire.FailedNode{Id: node.Id, Address: node.Address, Error: err.Error()})
 			return
 		}

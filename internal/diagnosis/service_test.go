@@ -82,3 +82,24 @@ func FuzzDiagnosisRequest(f *testing.F) {
 		})
 	})
 }
+
+// unreachableCluster refuses each node's request with its code, after as many seconds as the node's ID.
+type unreachableCluster struct {
+	testCluster
+	codes []wire.Code
+}
+
+func (c unreachableCluster) DoOnNode(_ context.Context, node keyspace.NodeID, _ *wire.Request) *wire.Response {
+	time.Sleep(time.Duration(node) * time.Second)
+	return wire.Refusef(c.codes[node-1], "no response")
+}
+
+func TestRefusalOfOneNodeHidesNoUnknownOutcome(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		cluster := unreachableCluster{make(testCluster, 3), []wire.Code{wire.Code_CODE_UNAVAILABLE, wire.Code_CODE_OUTCOME_UNKNOWN, wire.Code_CODE_UNAVAILABLE}}
+		_, err := newTestService(1).Execute(ctx, cluster, &wire.DiagnosisRequest{Operation: &wire.DiagnosisRequest_SetLogging{SetLogging: &wire.Logging{Level: "debug"}}})
+		require.Equal(t, wire.Code_CODE_OUTCOME_UNKNOWN, wire.CodeOf(err))
+	})
+}

@@ -111,7 +111,7 @@ func isLeaderResponse(request *wire.Request, response *wire.Response) bool {
 
 // DoOnNode is Do for one given node, which it does not leave on a redirect. It keeps request's shard_id.
 func (r *Router) DoOnNode(ctx context.Context, node keyspace.NodeID, request *wire.Request) *wire.Response {
-	delivery := r.startDelivery(ctx, request, classifyOperation(request.Operation))
+	delivery := r.startDelivery(ctx, request, classifyNodeRequest(request))
 	defer delivery.close()
 	for delivery.canAttempt(ctx) {
 		response, isFinal := delivery.attempt(ctx, node)

@@ -277,3 +277,18 @@ func TestFreshTimestampCoversShardsThatTheCacheLacks(t *testing.T) {
 		require.ErrorContains(t, err, "no route")
 	})
 }
+
+func TestChangeOfTheLoggingWithoutAResponseHasAnUnknownOutcome(t *testing.T) {
+	for expected, diagnosis := range map[wire.Code]*wire.DiagnosisRequest{
+		wire.Code_CODE_OUTCOME_UNKNOWN: {Operation: &wire.DiagnosisRequest_SetLogging{SetLogging: &wire.Logging{Level: "debug"}}},
+		unavailable:                    {Operation: &wire.DiagnosisRequest_GetLogging{GetLogging: &wire.Logging{}}},
+	} {
+		runWithFakeTime(t, func(t *testing.T) {
+			router, _ := newTestRouter(playScript(errReset))
+			request := newRequest(wire.Operation_OPERATION_DIAGNOSE, "")
+			request.Value = wire.Marshal(diagnosis)
+			require.Equal(t, expected, router.DoOnNode(t.Context(), 3, request).Code)
+			require.Equal(t, expected, router.DoOnAnyNode(t.Context(), request).Code)
+		})
+	}
+}
