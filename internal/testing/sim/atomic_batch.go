@@ -46,7 +46,7 @@ func (c *Client) WriteAtomic(tenant kvclient.TenantInfo, idempotencyID uint64, i
 	call := &history.Record{Kind: history.KindPut, Tenant: tenant.ID, BatchID: cmp.Or(idempotencyID, c.cluster.NewIdempotencyID())}
 	var failure *kvclient.ConditionError
 	c.execute(call, func(ctx context.Context) (err error) {
-		call.Timestamp, err = c.session.PinTenant(tenant).WriteAtomic(ctx, requests, idempotencyKey)
+		call.Timestamp, err = c.session.PinTenant(tenant).WriteAtomic(c.cluster.nameFirstAttempt(ctx, idempotencyID), requests, idempotencyKey)
 		failure, _ = errors.AsType[*kvclient.ConditionError](err)
 		return err
 	})

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -102,7 +103,35 @@ func (e endpoint) Call(ctx context.Context, address string, request *wire.Reques
 	if e.instance != nil && c.observeNodeCall != nil {
 		c.observeNodeCall(e.instance.node, c.findByAddress(address), sent)
 	}
-	timeout := request.GetTimeout() + expiryGrace
+	if c.config.RemembersSilence && e.hasFailedConnection(c.findByAddress(address)) {
+		return nil, cmp.Or(c.sleep(ctx, c.drawLatency()), errRefused)
+	}
+	if e.delayCall(address, sent) {
+		return nil, cmp.Or(c.sleep(ctx, c.drawDuration(silenceTimeout/8, silenceTimeout)), errNoResponse)
+	}
+	return e.submitCall(ctx, address, sent)
+}
+
+// connection is from a node's process, or from the clients if sender is nil.
+type connection struct{ sender, receiver *instance }
+
+// hasFailedConnection reports whether target is silent, and was already for a call at least silenceTimeout ago.
+func (e endpoint) hasFailedConnection(target *Node) bool {
+	if target == nil || target.instance == nil || target.instance == e.instance {
+		return false
+	}
+	c, key := e.cluster, connection{e.instance, target.instance}
+	if out, in := e.getLinks(target); !out.IsCut && !in.IsCut && target.instance.pauseCount == 0 {
+		delete(c.silentSince, key)
+		return false
+	}
+	c.silentSince[key] = cmp.Or(c.silentSince[key], c.now)
+	return c.now-c.silentSince[key] >= silenceTimeout
+}
+
+// submitCall keeps a reference to sent.
+func (e endpoint) submitCall(ctx context.Context, address string, sent *wire.Request) (*wire.Response, error) {
+	c, timeout := e.cluster, sent.GetTimeout()+expiryGrace
 	return executeCall(ctx, e, c.findByAddress(address), timeout, func(server *instance, respond func(*wire.Response, error)) {
 		isAnswered, arrival := false, c.observeArrival(sent)
 		server.core.Submit([]*wire.Request{sent}, func(response *wire.Response) {

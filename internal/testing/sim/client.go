@@ -153,7 +153,7 @@ func (c *Client) prepareWrite(tenant kvclient.TenantInfo, key string, write Writ
 func (c *Client) Write(tenant kvclient.TenantInfo, key string, write Write) *history.Record {
 	r, request := c.prepareWrite(tenant, key, write)
 	c.execute(r, func(ctx context.Context) (err error) {
-		r.Timestamp, err = c.openTenant(tenant).Write(ctx, request)
+		r.Timestamp, err = c.openTenant(tenant).Write(c.cluster.nameFirstAttempt(ctx, write.IdempotencyID), request)
 		return err
 	})
 	r.Shard = c.lastShard

@@ -26,7 +26,7 @@ func (c *Cluster) Heal() {
 		c.hasOperator = true
 		c.Go(c.declareWipedNodesLost)
 	}
-	c.config.LossRate, c.config.DuplicationRate, c.config.ReorderRate, c.config.CallLossRate = 0, 0, 0, 0
+	c.config.LossRate, c.config.DuplicationRate, c.config.ReorderRate, c.config.CallLossRate, c.config.LateCallRate = 0, 0, 0, 0, 0
 	for _, node := range c.Nodes {
 		node.DropsSnapshot, node.BlocksEngineCalls, node.SyncDelay, node.DropsCalls = nil, nil, 0, false
 		node.FailsExchanges = false
@@ -117,6 +117,7 @@ func (c *Cluster) declareWipedNodesLost() {
 // checkRecovery heals the cluster, and requires that it makes progress of every kind.
 func (c *Cluster) checkRecovery() {
 	c.Heal()
+	c.WaitUntil("every late request has arrived", func() bool { return c.lateCalls.pendingCount == 0 })
 	c.WaitUntilSettled()
 	client := c.NewClient()
 	// This write of the catalog also gives every history a durability check.

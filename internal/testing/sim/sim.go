@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/base/clusterversion"
+	"github.com/driftproof/driftproof/internal/base/hlc"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/cluster/placement"
 	"github.com/driftproof/driftproof/internal/replica/lease"
@@ -78,6 +79,10 @@ type Config struct {
 	LossRate, DuplicationRate, ReorderRate float64
 	// CallLossRate is the share of requests, and of responses, that are lost.
 	CallLossRate float64
+	// LateCallRate is the share of the requests for a change that arrive after their sender has stopped waiting, some repeatedly.
+	LateCallRate float64
+	// RemembersSilence refuses the requests to a node that has been silent, as package batchconn does. Otherwise each waits for its own silence.
+	RemembersSilence bool
 	// HasClockErrors gives each clock a random offset, drift and monotonic rate within the supported bounds.
 	HasClockErrors bool
 	// CommonClockError is the furthest that the script moves a majority of the clocks from true time.
@@ -136,7 +141,10 @@ type Cluster struct {
 	addresses []string
 	links     []Link
 	monitor   monitor
-	records   []*history.Record
+	lateCalls lateCalls
+	// silentSince is the state of Config.RemembersSilence.
+	silentSince map[connection]time.Duration
+	records     []*history.Record
 	// unrecordedTenants have writes that records lacks, such as those of a restore.
 	unrecordedTenants []keyspace.TenantID
 	hasOperator       bool
@@ -190,6 +198,7 @@ func RunScript(config Config, script func(*Cluster)) Result {
 
 func newCluster(config Config) *Cluster {
 	c := &Cluster{config: config, links: make([]Link, config.NodeCount*config.NodeCount), monitor: newMonitor(), counts: Counts{}}
+	c.lateCalls.firstAttempts, c.silentSince = map[uint64]hlc.Timestamp{}, map[connection]time.Duration{}
 	c.scheduler = scheduler{
 		random: rand.New(rand.NewPCG(config.Seed, 0)), trace: &trace{output: config.Trace},
 		maxLatency: config.SchedulingLatency, longLatencyRate: config.LongLatencyRate,

@@ -28,7 +28,7 @@ func (c *Client) Transact(tenant kvclient.TenantInfo, transaction kvclient.Trans
 	var result kvclient.TransactionResult
 	var err error
 	c.execute(call, func(ctx context.Context) error {
-		result, err = c.openTenant(tenant).Transact(ctx, &transaction)
+		result, err = c.openTenant(tenant).Transact(c.cluster.nameFirstAttempt(ctx, idempotencyID), &transaction)
 		call.Timestamp = result.Timestamp
 		return err
 	})
