@@ -361,7 +361,7 @@ paths:
   /v1/tenants/{name}/watermark:
     get:
       operationId: getWatermark
-      summary: Return the lowest readable timestamp of a tenant
+      summary: Return a tenant's watermark and safe point
       parameters: *tenant_parameters
       responses:
         "200": {description: The watermark, content: {application/json: {schema: {$ref: "#/components/schemas/Watermark"}}}}

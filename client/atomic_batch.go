@@ -13,7 +13,7 @@ const (
 	// MaxAtomicBatchBytes is 5 MiB: the most bytes of keys and values in one [Tenant.WriteAtomic].
 	MaxAtomicBatchBytes = wire.MaxAtomicBatchBytes
 	// MaxGroupBytes is 32 MiB. It counts a key group's current keys and values, and 256 bytes for each key.
-	// Shortly after a group exceeds it, its puts fail with [ErrLimitExceeded]. Reads and deletes still work.
+	// A write that would enlarge a group beyond it fails with [ErrLimitExceeded]. Reads and deletes still work.
 	MaxGroupBytes = keyspace.MaxGroupBytes
 )
 

@@ -26,7 +26,8 @@ type Deletion struct {
 	NextPageToken string
 }
 
-// DeleteRangePage deletes the next keys of query, about 2,000 at most. It may be repeated after any error.
+// DeleteRangePage deletes the next keys of query, about 2,000 at most. After any error it may be repeated unchanged.
+// A first page without At then takes a new timestamp, so it also deletes the keys that were written meanwhile.
 func (t *Tenant) DeleteRangePage(ctx context.Context, query DeleteRangeQuery) (Deletion, error) {
 	page, err := t.handle.DeleteRangePage(ctx, kvclient.DeleteRangeQuery{
 		Prefix: query.Prefix, Start: query.Start, End: query.End, At: kvclient.OptionalTimestamp{Value: query.At, IsSet: query.At != 0}, PageToken: query.PageToken,

@@ -76,7 +76,8 @@ func IfAbsent() WriteOption { return WriteOption{ifAbsent: true} }
 func IdempotencyKey(key string) WriteOption { return WriteOption{idempotencyKey: key} }
 
 // TTL makes the cluster delete the key once duration, from 1 ms to ten years, has passed after the put. The key is readable
-// until that delete, which is never early and normally within 2 s. A later put replaces the expiry, or clears it if it has none.
+// until that delete, which is normally within 2 s, and early only if most of the shard's clocks are wrong.
+// A later put replaces the expiry, or clears it if it has none.
 func TTL(duration time.Duration) WriteOption {
 	return WriteOption{expiry: kvclient.Expiry{TTL: duration, HasTTL: true}}
 }

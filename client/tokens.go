@@ -22,7 +22,7 @@ const (
 	RoleReadAll Role = "read-all"
 	// RoleWriteAll is [RoleReadAll] with the writes of [RoleReadWrite] to every tenant. It needs cluster version 4.
 	RoleWriteAll Role = "write-all"
-	// RoleMonitor permits the status, the metrics and the dashboard.
+	// RoleMonitor permits the status, the metrics, the dashboard, the slow requests, and the rankings other than that of keys.
 	RoleMonitor Role = "monitor"
 )
 

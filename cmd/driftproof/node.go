@@ -59,7 +59,7 @@ func newNodeCommand() *cobra.Command {
 		"how long old versions stay readable in a new cluster; later, use 'cluster set-retention'")
 	flags.DurationVar(&config.GCInterval, "gc-interval", node.DefaultGCInterval, "how often the garbage-collection watermark advances")
 	flags.DurationVar(&config.MaxClockSkew, "max-clock-skew", node.DefaultMaxClockSkew,
-		"clock difference between nodes above which writes are refused")
+		"difference from most other clocks above which a node stops leading")
 	flags.Var(&config.Memory, "memory", "target for resident memory, nearly half of it for the storage engine; under a cgroup limit, the default is half of that")
 	flags.StringVar(&config.ObjectStoreFile, "object-store-file", "",
 		"JSON file with the endpoint and the credentials for continuous backups")

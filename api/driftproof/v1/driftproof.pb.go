@@ -2256,7 +2256,7 @@ type PutRequest struct {
 	// Required, and may be empty.
 	Value []byte `protobuf:"bytes,5,opt,name=value,proto3,oneof" json:"value,omitempty"`
 	// Scoped to the tenant ID and the key, and remembered for at least the retention period.
-	// A repeat returns the first result. Reusing it for another value or operation is invalid_argument,
+	// A repeat returns the first result. Reusing it for another value, operation or expires_at, or a longer ttl, is invalid_argument,
 	// as is a condition that would have given another result.
 	IdempotencyKey string `protobuf:"bytes,6,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	// Fails with condition_failed unless the key has a value whose version has this timestamp.
@@ -2485,7 +2485,7 @@ func (x *DeleteRequest) GetFirstAttempt() uint64 {
 
 type WriteResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Above `after`, and above every write that the shard acknowledged earlier.
+	// Above `after`, and above every write that the shard acknowledged before this one began.
 	Timestamp     uint64 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -6800,7 +6800,7 @@ type GetStatusResponse struct {
 	ShardCount uint32 `protobuf:"varint,2,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	// Shards without a serving leader.
 	UnavailableShardCount uint32 `protobuf:"varint,3,opt,name=unavailable_shard_count,json=unavailableShardCount,proto3" json:"unavailable_shard_count,omitempty"`
-	// Shards with fewer live replicas than they should have.
+	// Shards with too few voters, two that cannot reach each other, or one that is silent, lags or has a wrong clock.
 	UnderReplicatedShardCount uint32 `protobuf:"varint,4,opt,name=under_replicated_shard_count,json=underReplicatedShardCount,proto3" json:"under_replicated_shard_count,omitempty"`
 	ClusterId                 string `protobuf:"bytes,5,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// Reads at or above it are permitted in every tenant.

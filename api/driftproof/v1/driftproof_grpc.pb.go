@@ -120,7 +120,8 @@ type DriftproofClient interface {
 	// Applies all items, over any keys of the tenant, at one timestamp, or none. Fails with conflict if a read key or range has changed.
 	// With condition_failed, ErrorInfo.metadata has "failed_index", which identifies one failed item.
 	Transact(ctx context.Context, in *TransactRequest, opts ...grpc.CallOption) (*TransactResponse, error)
-	// Deletes one page of the keys of a range that were last written at or below one timestamp. It is not atomic, and may be repeated.
+	// Deletes one page of the keys of a range that were last written at or below one timestamp. It is not atomic.
+	// Repeat a failed page unchanged. A deletion that starts again spares later writes only with the same at.
 	DeleteRange(ctx context.Context, in *DeleteRangeRequest, opts ...grpc.CallOption) (*DeleteRangeResponse, error)
 	// Reads a key. An absent key is key_not_found, with the read's timestamp in ErrorInfo.metadata["timestamp"].
 	Get(ctx context.Context, in *GetRequest, opts ...grpc.CallOption) (*GetResponse, error)
@@ -688,7 +689,8 @@ type DriftproofServer interface {
 	// Applies all items, over any keys of the tenant, at one timestamp, or none. Fails with conflict if a read key or range has changed.
 	// With condition_failed, ErrorInfo.metadata has "failed_index", which identifies one failed item.
 	Transact(context.Context, *TransactRequest) (*TransactResponse, error)
-	// Deletes one page of the keys of a range that were last written at or below one timestamp. It is not atomic, and may be repeated.
+	// Deletes one page of the keys of a range that were last written at or below one timestamp. It is not atomic.
+	// Repeat a failed page unchanged. A deletion that starts again spares later writes only with the same at.
 	DeleteRange(context.Context, *DeleteRangeRequest) (*DeleteRangeResponse, error)
 	// Reads a key. An absent key is key_not_found, with the read's timestamp in ErrorInfo.metadata["timestamp"].
 	Get(context.Context, *GetRequest) (*GetResponse, error)
