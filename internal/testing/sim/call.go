@@ -42,7 +42,11 @@ func (e endpoint) getLinks(target *Node) (out, in *Link) {
 	if e.instance == nil {
 		return &Link{}, &Link{}
 	}
-	return e.cluster.GetLink(e.instance.node, target), e.cluster.GetLink(target, e.instance.node)
+	out, in = e.cluster.GetLink(e.instance.node, target), e.cluster.GetLink(target, e.instance.node)
+	if in.DropsResponses && e.instance != target.instance {
+		return out, &Link{IsCut: true}
+	}
+	return out, in
 }
 
 // executeCall runs handle on target at most once. handle must not block. A timeout of 0 is none.

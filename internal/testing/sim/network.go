@@ -28,6 +28,8 @@ type Link struct {
 	IsCut bool
 	// DropsCalls loses only the calls that its sender makes.
 	DropsCalls bool
+	// DropsResponses loses only the responses to the calls that its receiver makes.
+	DropsResponses bool
 	// DropsBulkFrames loses the frames of Raft, but no heartbeat or call.
 	DropsBulkFrames bool
 	// Delay is added to everything that is sent, and BulkDelay to everything but heartbeats.

@@ -74,12 +74,13 @@ func TestLateAdditionOfARetiredNodeLosesNoWrite(t *testing.T) {
 		// The node still exchanges frames with its peers, but sends no report and so does not learn of its retirement.
 		for _, other := range listOthers(c, retired) {
 			c.GetLink(retired, other).DropsCalls = true
+			// The response to a report would make the leader forget the node's address.
+			c.GetLink(other, f.leader).DropsResponses = true
 		}
 		id := retired.id
 		_, err := f.client.session.SetNodeMode(t.Context(), id, wire.NodeMode_NODE_MODE_DECOMMISSIONED.Enum())
 		require.NoError(c, err)
-		// A node forgets the address of a retired one at its next report, so the calls must stop before that.
-		f.waitForStep("the node is retired", func() bool {
+		c.WaitUntil("the node is retired", func() bool {
 			return !slices.ContainsFunc(f.client.mustGetStatus().Nodes, func(node *wire.NodeStatus) bool { return node.Node.Id == uint64(id) && !node.Retired })
 		})
 		// Without reports, the controller does not remove the learner.

@@ -57,7 +57,9 @@ func TestEveryKindOfWriteMeetsEveryLimit(t *testing.T) {
 				}
 				c.Heal()
 				c.WaitUntilSettled()
-				setQuota(client, tenant, kvclient.LimitChange{StoredBytes: new(uint64(0))})
+				c.waitForSuccess("the quota is removed", func() error {
+					return client.session.SetLimits(t.Context(), tenant.ID, kvclient.LimitChange{StoredBytes: new(uint64(0))})
+				})
 				c.Sleep(5 * time.Second)
 				for _, kind := range allWriteKinds {
 					_, result := kind.writeNewKey(client, tenant, Write{})
