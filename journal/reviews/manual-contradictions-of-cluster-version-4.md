@@ -9,7 +9,7 @@ An independent model listed 13 places where the released documents, protos and c
 | D3 | After any code but `outcome_unknown`, a request was not applied | A range deletion; `SetLogging` | A page of a range deletion keeps the rule: it fails only if it has deleted nothing, or with `outcome_unknown`. The clients' loops over pages say that they are not atomic. `SetLogging` broke the rule: [fixed in the product](../bugs/logging-change-reported-as-refused.md) |
 | D4 | A range deletion may be repeated | Only with the same `at` | Proto and comment corrected. A page may be repeated unchanged, but a new first page takes a new timestamp |
 | D5 | A group never exceeds its limit | Puts fail shortly after it has | Comment corrected. The leader refuses the write that would exceed it |
-| D6 | A repeat with another expiry is refused | Only with a longer TTL | Texts corrected, but **the code keeps only the weaker statement**. A version does not store the start of its TTL, so a repeat with a shorter one returns the first result, and the first expiry stays. A refusal needs a hash in the retry record of each success |
+| D6 | A repeat with another expiry is refused | Only with a longer TTL | [Fixed in the product](../bugs/repeat-with-a-shorter-ttl.md) |
 | D7 | The watermark is the oldest readable timestamp | Reads up to the safe point may be refused | Texts corrected. The response has both, and the proto already defined them |
 | D8 | A handle works while the catalog is down | Tokens stop after 10 minutes | Text corrected. That limit bounds the use of a revoked token |
 | D9 | A backup never delays a write, and loses about 10 s | The write p99 rises, with 13 to 21 s at risk | The first is corrected: no write waits for it, but it takes CPU time. The second figure was already gone |

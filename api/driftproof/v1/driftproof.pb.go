@@ -2256,7 +2256,7 @@ type PutRequest struct {
 	// Required, and may be empty.
 	Value []byte `protobuf:"bytes,5,opt,name=value,proto3,oneof" json:"value,omitempty"`
 	// Scoped to the tenant ID and the key, and remembered for at least the retention period.
-	// A repeat returns the first result. Reusing it for another value, operation or expires_at, or a longer ttl, is invalid_argument,
+	// A repeat returns the first result. Reusing it for another value, operation or expiry is invalid_argument,
 	// as is a condition that would have given another result.
 	IdempotencyKey string `protobuf:"bytes,6,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	// Fails with condition_failed unless the key has a value whose version has this timestamp.
