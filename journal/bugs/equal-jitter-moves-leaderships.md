@@ -37,8 +37,9 @@ Heartbeats carry each end's recent round trip for that, because only the receive
 | **After five windows** | 0; 0 to 9 |
 
 Rejected on paper: the median of each link's own jitter. With three nodes, the pauses of one would count as jitter of both others, and hide a slow one.
+A first version did so while the paused node counted as dead and left a single link. The slow node then led shards in 1 to 7 of 30 samples, against 2 to 4 now and 3 before.
 
 **Tests.** `TestEqualNetworkJitterMovesFewLeaderships`, `TestSlowLinksDegradeANodeBesideJitter` and `TestStallsOfOneLinkAreNoJitterOfTheNode`.
 
 **Cost.** Heartbeats have one more field. A node whose network stalls once a second is degraded at the same moment as before beside quiet peers, in 16 simulated runs.
-Beside peers with rare stalls or pauses, the mean of 32 runs rose from 2.7 to 4.2 s, and the longest from 5.2 to 13.4 s.
+Beside peers with rare stalls or pauses, the mean of 32 runs rose from 2.7 to 4.0 s, and the longest from 5.2 to 13.4 s.

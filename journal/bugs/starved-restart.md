@@ -44,3 +44,5 @@ Leases that grow with a node's lateness would be the remedy, and were not tried.
 **Later runs.** On three reserved cores the test passed all 12 restarts, in 9 to 41 s each, and a variant passed at quotas of 2 and 1.5 ms. Nothing had been changed for it, so the mark stays, and the result depends on the machine.
 A prototype ended an epoch only after a silence of eight times the node's own recurring lateness, if that exceeds the timeout. In one pair of runs at 1.5 ms, the peers' timeouts fell from 4 to 0, and the slowest restart from 31 to 21 s.
 Both builds still had nodes that took themselves for slow. The prototype was not kept, because no run failed without it.
+
+With [the comparison of all jitter](equal-jitter-moves-leaderships.md), one run on three reserved cores and one on two passed all 12 restarts. The slowest took 60 and 89 s of the 90, so the mark stays.

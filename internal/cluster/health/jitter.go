@@ -13,7 +13,9 @@ const (
 
 // measureLinks adds sample to m.links, and returns its variation.
 func (m *Monitor) measureLinks(sample Sample, now time.Duration) Variation {
-	m.links.Observe(sample.getLowerMedian(func(peer PeerSample) time.Duration { return peer.RecentLink }), now)
+	if len(sample.Peers) > 1 { // The stalls of a single link may be those of its other end.
+		m.links.Observe(sample.getLowerMedian(func(peer PeerSample) time.Duration { return peer.RecentLink }), now)
+	}
 	variation := m.links.GetVariation(now)
 	variation.Sustained = m.links.findLowestMean(m.links.windowNumber, sustainedLinkWindowCount)
 	return variation

@@ -145,6 +145,9 @@ func TestStallsOfOneLinkAreNoJitterOfTheNode(t *testing.T) {
 	for now := jitterStep; now < time.Minute; now += jitterStep {
 		peers := []PeerSample{{}, {}}
 		peers[now/time.Second%2].RecentLink = stallEverySecond(now)
+		if now > time.Minute/2 { // The other peer is silent.
+			peers = peers[:1]
+		}
 		require.Zero(t, monitor.Update(Sample{Peers: peers}, now).Jitter)
 	}
 }
