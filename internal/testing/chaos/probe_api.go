@@ -151,6 +151,8 @@ func (c *cluster) sendBurst(ctx context.Context, e *event) bool {
 				code := c.probe.add(ctx, burstTimeout, nodeIndex, transaction, random.Uint64()|1, 0)
 				if release(code); code == wire.Code_CODE_OK {
 					hasCommitted.Store(true)
+				} else if code != wire.Code_CODE_OVERLOADED {
+					return // Another fault has intervened, and further calls would only load the machine.
 				}
 			}
 		})
