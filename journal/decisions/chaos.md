@@ -81,6 +81,10 @@ shards, which points to a mechanism, and two were found. Each reproduces in the 
 
 The test is back to its first form, in which every stall must be within the bounds.
 
+## Late requests, quotas and progress
+
+[A review](../reviews/restored-chaos-tests.md) has these checks, their mutants, and why few transfers and merges used to complete.
+
 ## Not covered
 
 SIGKILL keeps the page cache, so these runs lose only the writes that a disk stall has held back. The blocked peers of a partition are cut
