@@ -43,3 +43,4 @@ Two first forms were wrong:
 Those two tests run every pair of a kind of write and a limit, instead of drawing one. The older scenarios keep their plain puts. No kind is an import's bulk write, which the history does not record.
 
 The late requests found [one bug](../bugs/repeated-join-displaces-a-returning-node.md).
+Of 650 further seeds, two failed by an error of the simulator's own check of T4: after a merge, a late first attempt rightly returns the timestamp that another shard gave its retry. That check now omits such an attempt, and the checker still judges its write. 78 further seeds of progress passed.

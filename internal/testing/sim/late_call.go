@@ -19,6 +19,8 @@ const (
 type lateCalls struct {
 	// pendingCount copies of requests have not been answered yet.
 	pendingCount int
+	// delayedIDs holds the request ID of each delayed first attempt.
+	delayedIDs map[string]bool
 	// firstAttempts holds the timestamp that the calls with one idempotency ID name.
 	firstAttempts map[uint64]hlc.Timestamp
 }
@@ -31,6 +33,9 @@ func (e endpoint) delayCall(address string, request *wire.Request) bool {
 	isChange := properties.Effect != wire.EffectRead && properties.Effect != wire.EffectNone
 	if c.config.LateCallRate == 0 || !isRemote || !isChange || !c.drawBool(c.config.LateCallRate) {
 		return false
+	}
+	if request.IsFirstAttempt {
+		c.lateCalls.delayedIDs[string(request.RequestId)] = true
 	}
 	copyCount := 1
 	if properties.IsIdempotent || (properties.Effect == wire.EffectWrite && !request.IsFirstAttempt) {
@@ -52,6 +57,17 @@ func (e endpoint) delayCall(address string, request *wire.Request) bool {
 		})
 	}
 	return true
+}
+
+// mayFollowRetryOnAnotherShard reports whether request is a delayed first attempt whose retry another shard may have applied.
+// After a merge it returns that shard's timestamp (T11).
+func (c *Cluster) mayFollowRetryOnAnotherShard(request *wire.Request) bool {
+	for write, attempts := range c.monitor.openAttempts {
+		if write.request == string(request.RequestId) && write.shard != request.ShardId && len(attempts) > 0 {
+			return c.lateCalls.delayedIDs[write.request]
+		}
+	}
+	return false
 }
 
 // nameFirstAttempt gives all calls with idempotencyID the same first attempt, as a caller must whose requests can be late.

@@ -198,7 +198,7 @@ func RunScript(config Config, script func(*Cluster)) Result {
 
 func newCluster(config Config) *Cluster {
 	c := &Cluster{config: config, links: make([]Link, config.NodeCount*config.NodeCount), monitor: newMonitor(), counts: Counts{}}
-	c.lateCalls.firstAttempts, c.silentSince = map[uint64]hlc.Timestamp{}, map[connection]time.Duration{}
+	c.lateCalls, c.silentSince = lateCalls{delayedIDs: map[string]bool{}, firstAttempts: map[uint64]hlc.Timestamp{}}, map[connection]time.Duration{}
 	c.scheduler = scheduler{
 		random: rand.New(rand.NewPCG(config.Seed, 0)), trace: &trace{output: config.Trace},
 		maxLatency: config.SchedulingLatency, longLatencyRate: config.LongLatencyRate,
