@@ -65,6 +65,15 @@ func (m *callMemory) reserveBase(byteCount int64) error {
 	return nil
 }
 
+// reserveGRPCRequest follows setTenant. It moves the call's small bytes from the owner that all calls without a tenant share.
+func (m *callMemory) reserveGRPCRequest(fieldCount int) error {
+	if m.mayChooseTenant {
+		m.small.Release()
+		m.small = m.account.Small.NewReservation(m.owner, m.connection)
+	}
+	return m.reserveBase(m.baseBytes + m.measureDecoded(0, fieldCount))
+}
+
 // measureDecoded returns the memory of a request with dataBytes in elementCount elements, or 0 if the charge for a large request covers it.
 func (m *callMemory) measureDecoded(dataBytes, elementCount int) int64 {
 	if m.hasLargeRequest {

@@ -282,6 +282,11 @@ func TestSmallCallsAreChargedForTheirElements(t *testing.T) {
 		}
 		require.Eventually(t, func() bool { return caller.putCount.Load()+refusedCount.Load() >= callCount }, time.Minute, 10*time.Millisecond, protocol)
 		waitingCount := caller.putCount.Load()
+		if protocol == "gRPC" { // Only its request names the tenant.
+			other := &pb.TransactRequest{Tenant: "other", Items: request.Items[1:]}
+			_, err := client.Transact(ctx, other)
+			require.NotEqual(t, codes.ResourceExhausted, status.Code(err), "another tenant's call was refused")
+		}
 		cancel()
 		calls.Wait()
 		require.Positive(t, waitingCount, protocol)

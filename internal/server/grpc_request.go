@@ -87,11 +87,6 @@ func receiveRequest(ctx context.Context, config *Config, memory *callMemory, req
 		return convertToGRPCError(wire.Errorf(wire.Code_CODE_TOO_LARGE,
 			"the request has more than %d fields; the limit of a batch is %d", maxRequestFields, kvclient.MaxBatchLength))
 	}
-	if stream == nil {
-		if err := memory.reserveBase(memory.baseBytes + memory.measureDecoded(0, fieldCount)); err != nil {
-			return convertToGRPCError(err)
-		}
-	}
 	if err := wire.DecodeMessage(data, request); err != nil {
 		return convertToGRPCError(wire.InvalidArgumentf("the request is not a valid protobuf message: %v", err))
 	}
@@ -101,7 +96,11 @@ func receiveRequest(ctx context.Context, config *Config, memory *callMemory, req
 		}
 		name, _ := findRequestTenant(request)
 		memory.trace.tenant = strings.Clone(name)
-		memory.setTenant(memory.trace.tenant)
+		if memory.setTenant(memory.trace.tenant); stream == nil {
+			if err := memory.reserveGRPCRequest(fieldCount); err != nil {
+				return convertToGRPCError(err)
+			}
+		}
 	}
 	return nil
 }

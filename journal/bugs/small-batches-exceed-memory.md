@@ -6,6 +6,8 @@ Found by an independent model, also in `4d6a9338`. One tenant sent 3,500 HTTP tr
 
 **Fix.** Such a call is charged its body, and 384 bytes for each element. The same run then peaked at 537 MiB. A larger call already has a charge of three times its size.
 
+**Regression.** The first fix charged a gRPC call before its tenant was known, to the owner that all calls without a tenant's token share. An independent model showed that 300 batches of one tenant then got up to 95% of another's calls refused. The charge now moves to the tenant that the request names.
+
 **Test.** `TestSmallCallsAreChargedForTheirElements`.
 
 **Cost.** Small calls do not wait for memory. At 1GiB, a tenant's calls of 1,000 items get `overloaded` while about 130 others are in progress on that node.
