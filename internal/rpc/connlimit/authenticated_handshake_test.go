@@ -134,3 +134,29 @@ func TestFirstRequestWaitsAboveTheRateOfItsOwner(t *testing.T) {
 		require.GreaterOrEqual(t, time.Since(startedAt), minDelay)
 	}
 }
+
+func TestRefusedHostsLeaveTheQueueOfTheirFormerOwner(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter := &Limiter{handshakes: newHandshakeLimiter(1)}
+		var clients sync.WaitGroup
+		for index := range 3000 {
+			host := netip.AddrFrom4([4]byte{198, 18, byte(index >> 8), byte(index)})
+			limiter.ownerQueues.recordOwner(host, "fleet")
+			limiter.handshakes.recordHost(host, Unauthenticated)
+			clients.Go(func() {
+				for time.Sleep(time.Duration(index) * time.Millisecond); t.Context().Err() == nil; time.Sleep(time.Second) {
+					_ = limiter.awaitHandshakeTurn(host, nil)
+				}
+			})
+		}
+		t.Cleanup(clients.Wait)
+		time.Sleep(ownerBurst)
+		valid, startedAt := netip.MustParseAddr("192.0.2.1"), time.Now()
+		limiter.ownerQueues.recordOwner(valid, "fleet")
+		limiter.handshakes.recordHost(valid, Client)
+		for range 10 {
+			require.NoError(t, limiter.awaitHandshakeTurn(valid, nil))
+		}
+		require.Less(t, time.Since(startedAt), time.Second)
+	})
+}

@@ -98,18 +98,27 @@ func newTokenBucket(interval, burst time.Duration) *rate.Limiter {
 	return rate.NewLimiter(rate.Every(interval), max(int(burst/interval), 1))
 }
 
+// classifyHost requires l.mutex.
+func (l *handshakeLimiter) classifyHost(host netip.Addr) (class Class, isRefused bool) {
+	record, isKnown := l.hosts[host]
+	switch {
+	case record.class == Peer:
+		return Peer, false
+	case l.failures[host].getRecentCount() >= failedHandshakeThreshold:
+		return Unauthenticated, true
+	case isKnown && time.Since(record.recordedAt) < hostRecordLifetime:
+		return record.class, record.class == Unauthenticated
+	}
+	return Unauthenticated, false
+}
+
 // awaitTurn fails after maxHandshakeWait, or when aborted is closed.
 func (l *handshakeLimiter) awaitTurn(host netip.Addr, aborted <-chan struct{}) error {
 	admitted := make(chan struct{})
 	l.mutex.Lock()
-	class := Unauthenticated
-	if record, isKnown := l.hosts[host]; isKnown && (record.class == Peer || time.Since(record.recordedAt) < hostRecordLifetime) {
-		if class = record.class; class == Unauthenticated {
-			host = netip.Addr{}
-		}
-	}
-	if class != Peer && l.failures[host].getRecentCount() >= failedHandshakeThreshold {
-		class, host = Unauthenticated, netip.Addr{}
+	class, isRefused := l.classifyHost(host)
+	if isRefused {
+		host = netip.Addr{}
 	}
 	queue := l.queues[host]
 	if queue == nil {
@@ -144,10 +153,11 @@ func (l *handshakeLimiter) recordHost(host netip.Addr, class Class) {
 	}
 }
 
-func (l *handshakeLimiter) getHostClass(host netip.Addr) Class {
+func (l *handshakeLimiter) isPeerOrRefused(host netip.Addr) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.hosts[host].class
+	class, isRefused := l.classifyHost(host)
+	return class == Peer || isRefused
 }
 
 func (l *handshakeLimiter) recordFailure(host netip.Addr) {

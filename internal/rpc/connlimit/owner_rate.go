@@ -67,9 +67,9 @@ func (q *ownerQueues) findQueue(host netip.Addr, interval time.Duration) *handsh
 
 func (l *Limiter) getOwnerInterval() time.Duration { return l.handshakes.interval / ownerRateFactor }
 
-// awaitHandshakeTurn is handshakeLimiter.awaitTurn, first in the queue of the host's owner. A peer's host has no owner.
+// awaitHandshakeTurn is handshakeLimiter.awaitTurn, first in the queue of the host's owner. A peer's host has no owner, nor has one that was refused since.
 func (l *Limiter) awaitHandshakeTurn(host netip.Addr, aborted <-chan struct{}) error {
-	if queue := l.ownerQueues.findQueue(host, l.getOwnerInterval()); queue != nil && l.handshakes.getHostClass(host) != Peer {
+	if queue := l.ownerQueues.findQueue(host, l.getOwnerInterval()); queue != nil && !l.handshakes.isPeerOrRefused(host) {
 		if err := queue.awaitTurn(host, aborted); err != nil {
 			return err
 		}
