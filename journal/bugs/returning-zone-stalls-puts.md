@@ -40,3 +40,5 @@ So the node kept handing over to the other successor, however slow that became.
 **Test.** `TestLaggingVoterCausesNoHandoverToAnEquallySlowOne`.
 
 **Cost.** None was measured. A slow node still gives everything to its one current successor while that stays fast. A peer that catches up only by Raft snapshots still counts.
+
+**Regression.** An independent model showed that a backlog which a commit needed waited for a grant behind the paced ones: a quarter of the tenants could not write for 18 s instead of 3. Nothing is paced now while such a shard waits: `TestPacedFetchesStartOnceANeededBacklogWaitsForTheirGrants`.

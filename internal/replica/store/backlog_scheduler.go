@@ -13,6 +13,7 @@ import (
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/cluster/health"
 	"github.com/driftproof/driftproof/internal/replica/consensus"
+	"github.com/driftproof/driftproof/internal/wire"
 )
 
 const (
@@ -62,6 +63,7 @@ func (p followerPause) isActive(now time.Duration, isFull bool, isNeeded func() 
 // backlog is the entries up to lastIndex that response would make a leader send.
 type backlog struct {
 	response  envelope
+	shard     *wire.Descriptor
 	byteCount int64
 	lastIndex uint64
 	// expiresAt is set with the grant.
@@ -83,7 +85,7 @@ func (s *backlogScheduler) admitResponse(slot *slot, received envelope, conditio
 		return false
 	}
 	lastIndex, _ := slot.log.LastIndex()
-	return byteCount <= maxExemptBacklogBytes || s.requestGrant(backlog{response: received, byteCount: byteCount, lastIndex: lastIndex}, now)
+	return byteCount <= maxExemptBacklogBytes || s.requestGrant(backlog{response: received, shard: slot.replica.State().Shard, byteCount: byteCount, lastIndex: lastIndex}, now)
 }
 
 // measureBacklog returns the size of what response would make the replica in slot send.
@@ -196,6 +198,20 @@ func (s *backlogScheduler) extendGrants(ids []keyspace.ShardID, now time.Duratio
 			}
 		}
 	}
+}
+
+// hasWaiter reports whether a shard that matches waits for a grant.
+func (s *backlogScheduler) hasWaiter(matches func(*wire.Descriptor) bool) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, peer := range s.peers {
+		for _, waiting := range peer.waiting {
+			if matches(waiting.shard) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // markLaggingPeers sets IsLagging for the peers that are receiving a backlog.

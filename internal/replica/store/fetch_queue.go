@@ -72,9 +72,16 @@ func (q *fetchQueue) add(fetch queuedFetch) {
 }
 
 func (q *fetchQueue) startDueFetches() (waitingCount int) {
+	// The waiting fetches hold their grants, which a shard that cannot commit may need.
+	blocksGrant := q.store.backlogs.hasWaiter(q.mayBlockCommits)
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.addCredit()
+	if q.addCredit(); blocksGrant {
+		for _, fetch := range q.waiting {
+			q.store.reads.fetchPool.Submit(fetch.run)
+		}
+		q.waiting = nil
+	}
 	q.waiting = slices.DeleteFunc(q.waiting, func(fetch queuedFetch) bool { return q.startIfDue(fetch, true) })
 	return len(q.waiting)
 }
