@@ -44,6 +44,7 @@ func TestDeficitOfBytesRefusesOnlyTheTenantsWrites(t *testing.T) {
 	limiter.refundBatch(large)
 	require.Nil(t, limiter.takeToken(large, 0), "a redirected put was charged")
 	require.Equal(t, wire.Code_CODE_OVERLOADED, limiter.takeToken(newQuotaPut(1), 0).GetCode())
+	require.True(t, limiter.takeToken(newQuotaPut(1), 0).GetIsOverLimit())
 	deletion := []*wire.TransactionStep{{Operation: wire.Operation_OPERATION_DELETE, Key: []byte("k")}}
 	for _, request := range []*wire.Request{
 		{Operation: wire.Operation_OPERATION_DELETE, TenantId: quotaTenant, Key: []byte("k")},

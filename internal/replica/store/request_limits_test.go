@@ -75,6 +75,7 @@ func TestRateLimitCountsTheKeyChecksOfAMultiGet(t *testing.T) {
 	request := &wire.Request{Operation: wire.Operation_OPERATION_READ_TIMESTAMP, TenantId: tenant, CheckedKeys: make([]*wire.CheckedKey, 2)}
 	require.Nil(t, s.rateLimiter.takeToken(request, 0))
 	require.Equal(t, wire.Code_CODE_OVERLOADED, s.rateLimiter.takeToken(request, 0).GetCode())
+	require.True(t, s.rateLimiter.takeToken(request, 0).GetIsOverLimit())
 	request.CheckedKeys = nil
 	require.Nil(t, s.rateLimiter.takeToken(request, 0), "a timestamp read without keys")
 }
