@@ -6,12 +6,14 @@
 
 **Cause.** The catalog's entries had no floor on any replica, since the deletion of a tenant may be the only way to free a disk. Clients can add records without a limit, though.
 
-**Fix.** While the catalog's majority has no space for deletes, it refuses new tenants, reservations, snapshots, tokens, restores and changes of limits with `disk_full`. The repeat of a successful request still gets its result.
-A follower that the majority does not need stops every entry at the last floor, since its leader has space and refuses nothing.
+**Fix.** While the catalog's majority has no space for deletes, it refuses new tenants, reservations, tokens, restores, changes of limits and the snapshots of tenants' tokens with `disk_full`. The repeat of a successful request still gets its result.
+
+**Two parts were undone,** after an independent model had tested them. A follower that the majority did not need stopped every entry at the last floor. The cluster's own records then left it behind within seconds, and one more failure stopped the catalog in 7 of 7 runs.
+And the refusal of all snapshots failed `tenant usage`, `export` and `backup`, which an operator needs just then.
 
 **Options, rejected on paper.** The leader cannot refuse whole entries, because one transaction of the catalog has the changes of many requests. Refusing additions beside any full voter would let one disk stop them.
 The floor of puts would refuse the snapshot of an export on every full cluster.
 
-**Tests.** `TestCatalogRefusesAdditionsWithoutSpaceForDeletes`, `TestEntryWithoutDataHasAFloorUnlessTheMajorityNeedsIt`. The same node now refused 29,578 creations in 100 s, and kept running.
+**Tests.** `TestCatalogRefusesAdditionsWithoutSpaceForDeletes`, `TestFullCatalogRefusesOnlyTheSnapshotsOfTenantsTokens`, `TestEntryWithoutDataKeepsAFullFollowerCurrent`. The same node now refused 29,578 creations in 100 s, and kept running.
 
-**Cost.** Below the floor of deletes, an export or a backup to a directory cannot create its snapshot. The cluster's own records, and the changes that can free space, still have no floor where the majority needs them.
+**Cost.** Below the floor of deletes, an export with a tenant's token cannot create its snapshot. The cluster's own records, an operator's snapshots and the changes that can free space have no floor. Nor has a follower beside a majority with space, which can therefore still exit.

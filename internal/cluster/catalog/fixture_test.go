@@ -42,6 +42,7 @@ type fixture struct {
 	term         uint64
 	requestCount atomic.Uint64
 	hasRestarted bool
+	spaceErr     error
 }
 
 func runWithFixture(t *testing.T, test func(f *fixture)) {
@@ -68,7 +69,7 @@ func newFixture(t *testing.T, shardCount int) *fixture {
 func (f *fixture) acquire(term uint64) (*catalog.Catalog, error) {
 	return catalog.Acquire(f.ctx, catalog.Config{
 		Router: f.cluster.NewRouter(), Runtime: task.System{}, Clock: f.controllerClock, Logger: slog.New(slog.DiscardHandler),
-		HasRestarted: f.hasRestarted, CheckSpace: func() error { return nil },
+		HasRestarted: f.hasRestarted, CheckSpace: func() error { return f.spaceErr },
 		Retention: retention, GCInterval: tick, MaxClockSkew: catalogtest.MaxClockSkew, ForwardClock: func(hlc.Timestamp) {},
 	}, term, f.plan)
 }

@@ -68,6 +68,19 @@ func TestEveryTenantHoldsTwoSnapshotsForBilling(t *testing.T) {
 	})
 }
 
+func TestFullCatalogRefusesOnlyTheSnapshotsOfTenantsTokens(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		request := &wire.CreateSnapshotRequest{TenantId: f.createTenant("acme").Id, TtlMs: 60_000}
+		f.spaceErr = wire.Errorf(wire.Code_CODE_DISK_FULL, "full")
+		for isTenantToken, expected := range map[bool]wire.Code{true: wire.Code_CODE_DISK_FULL, false: wire.Code_CODE_OK} {
+			origin := f.newOrigin()
+			origin.IsTenantToken = isTenantToken
+			_, err := f.catalog.CreateSnapshot(f.ctx, origin, request)
+			require.Equal(f, expected, wire.CodeOf(err))
+		}
+	})
+}
+
 func TestTokenHoldsADeletedTenantForAtMostAWeek(t *testing.T) {
 	runWithFixture(t, func(f *fixture) {
 		tenant := f.createTenant("acme")

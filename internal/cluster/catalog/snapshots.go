@@ -29,7 +29,11 @@ func (c *Catalog) CreateSnapshot(ctx context.Context, origin Origin, request *wi
 		if result, _ = getRecord[wire.ResultRecord](t, resultKey); result != nil {
 			return nil
 		}
-		if err := cmp.Or(prepareErr, c.config.CheckSpace()); err != nil {
+		if prepareErr != nil {
+			return prepareErr
+		}
+		// An operator needs snapshots to measure and export the tenants that it may delete.
+		if err := c.config.CheckSpace(); err != nil && origin.IsTenantToken {
 			return err
 		}
 		if t.clock.IsUnverified {

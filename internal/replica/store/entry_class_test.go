@@ -67,7 +67,7 @@ func TestLocksReserveTheSpaceOfTheirResolution(t *testing.T) {
 }
 
 // The catalog's entries have the same class as these.
-func TestEntryWithoutDataHasAFloorUnlessTheMajorityNeedsIt(t *testing.T) {
+func TestEntryWithoutDataKeepsAFullFollowerCurrent(t *testing.T) {
 	fileSystem := vfs.NewMem()
 	runWithEngineFS(t, fileSystem, func(f *storeFixture) {
 		isAppended := func(availableBytes uint64, neededContext []byte) bool {
@@ -77,7 +77,7 @@ func TestEntryWithoutDataHasAFloorUnlessTheMajorityNeedsIt(t *testing.T) {
 			return f.getLastIndex() > initialIndex
 		}
 		require.True(f, isAppended(testReserveBytes/16+1<<20, nil))
-		require.False(f, isAppended(testReserveBytes/16, nil))
+		require.True(f, isAppended(testReserveBytes/16, nil))
 		require.True(f, isAppended(testReserveBytes/16, binary.LittleEndian.AppendUint64(nil, 100)))
 	})
 }

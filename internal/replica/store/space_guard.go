@@ -49,7 +49,7 @@ func (g *spaceGuard) admitAppend(slot *slot, received envelope) (isAdmitted bool
 	// A leader refuses puts and deletes only for the sake of a follower that it needs.
 	case class != diskspace.Quorum && !isNeeded:
 		isAdmitted = space.Allocate(class, byteCount)
-	case isInFlight && (class != diskspace.Quorum || !isNeeded):
+	case class != diskspace.Quorum && isInFlight:
 		isAdmitted = space.Allocate(diskspace.Cleanup, byteCount)
 	// These entries are small, and the deletion of a tenant may be the only way to free the disk. CheckCatalogSpace stops those that only take space.
 	case isInFlight:

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -34,7 +33,7 @@ func TestCatalogRefusesAdditionsWithoutSpaceForDeletes(t *testing.T) {
 		for index, err := range []error{creationErr, reservationErr, limitErr, appendTokenEntry(&wire.TokenLogEntry{Creation: &wire.TokenCreation{}})} {
 			require.Equal(c, wire.Code_CODE_DISK_FULL, wire.CodeOf(err), "addition %d", index)
 		}
-		require.Equal(c, wire.Code_CODE_DISK_FULL, client.CreateSnapshot(tenant, time.Minute, 0).Code)
+		mustRelease(client, mustHoldExactly(client, tenant, 0))
 
 		require.NoError(c, appendTokenEntry(&wire.TokenLogEntry{RevokedId: 1}))
 		mustRelease(client, snapshot)
