@@ -99,6 +99,7 @@
 - [One reader's scan](decisions/scan-read-ahead.md)
 - [Security](decisions/security.md)
 - [Short leases and exit notices](decisions/short-leases.md)
+- [Progress and late requests in the simulator](decisions/simulated-progress-and-late-requests.md)
 - [Deterministic simulation](decisions/simulation.md)
 - [Slow and half-connected nodes](decisions/slow-nodes.md)
 - [Small Raft snapshots are batches that share a flush](decisions/small-snapshots-as-batches.md)
@@ -157,6 +158,7 @@
 - [Structural options for the storage engine](measurements/storage-structure.md)
 - [Pebble settings and the return of disk space](measurements/storage-tuning.md)
 - [The cost of a stored write](measurements/storage-write-cost.md)
+- [Suspected crashes of full disks and memory](measurements/suspected-crashes.md)
 - [The size of a sweep](measurements/sweep-size.md)
 - [The tails of `parcel`](measurements/tail-latency.md)
 - [A small tenant beside each kind of flood](measurements/tenant-isolation.md)
@@ -179,9 +181,11 @@
 - [The final check of cluster version 4](reviews/final-check-of-cluster-version-4.md)
 - [Checks that failed now and then](reviews/flaky-checks.md)
 - [The independent check](reviews/independent-check.md)
+- [Contradictions in the manual of cluster version 4](reviews/manual-contradictions-of-cluster-version-4.md)
 - [Contradictions in the manual](reviews/manual-contradictions.md)
 - [Review of merges, cleanup and copied disks](reviews/merge-and-cleanup-review.md)
 - [New-user trial](reviews/new-user-trial.md)
+- [The chaos tests that were made easier, and the checks that `chaos` lacked](reviews/restored-chaos-tests.md)
 - [Tests that were made easier, and what became of them](reviews/restored-tests.md)
 - [Review of the rules for a split's right half](reviews/split-review.md)
 - [Review of value files, rebuilds, exact snapshots and atomic batches](reviews/storage-review.md)
@@ -228,6 +232,7 @@
 - [Callers that retried at once starved their own client](bugs/callers-without-backoff-starve-the-client.md)
 - [A canceled rollback kept writing, during and after its undo](bugs/canceled-rollback-keeps-writing.md)
 - [A canceled `RunTransaction` did not match `context.Canceled`](bugs/canceled-transaction-is-unavailable.md)
+- [Creations of tenants filled the last free space, and the node exited](bugs/catalog-exhausts-disk.md)
 - [The catalog retires a reinstated node](bugs/catalog-retires-a-reinstated-node.md)
 - [A shrinking catalog removed a voter that its majority needed](bugs/catalog-shrinks-without-a-live-majority.md)
 - [The catalog lost a zone, or had its majority in one](bugs/catalog-zones.md)
@@ -296,7 +301,7 @@
 - [A drifting clock kept stamping up to twice the bound](bugs/drift-in-a-tie-doubles-the-bound.md)
 - [A drift without a quorum counts as a step (open)](bugs/drift-without-a-quorum-counts-as-a-step.md)
 - [Two clocks within the bound stopped each other for 64 s](bugs/drifted-times-dispute-right-clocks.md)
-- [A drifting range can stop spreading (open)](bugs/drifting-range-stops-spreading.md)
+- [A drifting range stopped spreading](bugs/drifting-range-stops-spreading.md)
 - [An earlier cursor omitted a delete](bugs/earlier-cursor-omits-a-delete.md)
 - [One rate-limited tenant failed every incremental backup](bugs/empty-pages-under-rate-limit.md)
 - [Empty requests took 200 times their size](bugs/empty-requests.md)
@@ -309,12 +314,14 @@
 - [`export-all` exited with 0 on missing or truncated files](bugs/export-all-accepts-damaged-files.md)
 - [A failed `export-all` could not be resumed](bugs/export-all-loses-resume-state.md)
 - [An `export-all --since` that failed at its start released `--since`](bugs/export-all-releases-since.md)
+- [`export-changes` asked for a new directory although its base was readable](bugs/export-changes-blames-its-base.md)
 - [`export-changes` replaced a file that a consumer had read](bugs/export-changes-replaces-file.md)
 - [A changed value in an export passed its check](bugs/export-checksum-omits-values.md)
 - [`export --since` was silently wrong after a rollback](bugs/export-since-after-rollback.md)
 - [A failed import's delayed request overwrote later writes](bugs/failed-import-overwrites-later-writes.md)
 - [A failed start of the engine could panic](bugs/failed-open-panic.md)
 - [A failed repair of an export removed its manifest](bugs/failed-repair-removes-export-manifest.md)
+- [A first full backup that kept failing raised no alert](bugs/failing-first-full-backup-raises-no-alert.md)
 - [A failover aborted a throttled import](bugs/failover-aborts-throttled-import.md)
 - [A connection forgot the refusal of its first dial](bugs/first-dial-loses-backoff.md)
 - [A node that had waited alone accepted a wrong clock with its first peer](bugs/first-started-node-accepts-early.md)
@@ -331,6 +338,7 @@
 - [A full follower that could not be removed stayed full](bugs/full-follower-that-cannot-be-removed.md)
 - [A node that was down with a full disk never freed its space](bugs/full-node-refuses-snapshots.md)
 - [Before `cluster upgrade`, a full node kept its deleted data](bugs/full-node-stays-full-before-upgrade.md)
+- [A full tenant could write after a split, a merge or a restart](bugs/full-tenant-writes-after-a-split.md)
 - [A full voter and the loss of the leader stop reads](bugs/full-voter-and-lost-leader-stop-reads.md)
 - [One tenant's reads at a future time delayed another tenant](bugs/future-reads-delay-other-tenants.md)
 - [A current get omitted an acknowledged transaction](bugs/get-moves-below-a-retry-record.md)
@@ -349,10 +357,11 @@
 - [Through HAProxy, one gRPC write applied twice](bugs/haproxy-repeats-a-grpc-write.md)
 - [An exact snapshot kept all later data of a deleted tenant](bugs/held-deleted-tenant.md)
 - [A history claimed to be complete after a restore](bugs/history-complete-after-restore.md)
+- [The history's reader left the intervals of `chaos` empty](bugs/history-reader-leaves-intervals-empty.md)
 - [An overloaded shard did not move while a zone was down](bugs/hot-shard-waits-for-a-dead-member.md)
 - [Short HTTP headers took twice the memory target](bugs/http-header-lines.md)
 - [A node with a hung disk was never replaced](bugs/hung-disk-not-replaced.md)
-- [A hung read takes its whole timeout (open)](bugs/hung-read-takes-its-timeout.md)
+- [A hung read took its whole timeout](bugs/hung-read-takes-its-timeout.md)
 - [Idle health watches used up the memory for small calls](bugs/idle-health-watches.md)
 - [A rollback to disks from before an upgrade issued IDs again](bugs/ids-after-repeated-upgrade.md)
 - [`null` fields and an `Idempotency-Key` were ignored](bugs/ignored-input.md)
@@ -385,7 +394,7 @@
 - [A late change of a retention or a limit reached the name's next tenant](bugs/late-setting-reaches-a-successor.md)
 - [A late request undid a later retention, limit or backup](bugs/late-setting-undoes-later-one.md)
 - [The latency warning started at half its threshold](bugs/latency-warning-below-threshold.md)
-- [A change of leader on a link that has become slow discards the copy](bugs/leader-change-on-a-slow-link-discards-a-copy.md)
+- [A change of leader on a link that had become slow discarded the copy](bugs/leader-change-on-a-slow-link-discards-a-copy.md)
 - [A change of leader repeated the copy of a shard that takes writes](bugs/leader-change-repeats-a-busy-copy.md)
 - [Each change of leader discarded the copy in progress](bugs/leader-change-restarts-copy.md)
 - [Beside slow disks, a leader never hands over](bugs/leader-waits-for-a-fast-successor.md)
@@ -400,6 +409,7 @@
 - [A follower's log backlog exhausted its disk](bugs/log-backlog-exhausts-reserve.md)
 - [After a crash, the log's replay took 900 MiB at any `--memory`](bugs/log-replay-exceeds-memory.md)
 - [After a crash, the log's replay filled the disk](bugs/log-replay-exhausts-disk.md)
+- [A change of the logging was reported as not applied](bugs/logging-change-reported-as-refused.md)
 - [Watches with long cursors took a node to three times its memory](bugs/long-cursor-exceeds-memory.md)
 - [Deleting long keys from a full disk made the node exit](bugs/long-keys-flush-exhausts-disk.md)
 - [An idle shard stayed without a leader after a lost release](bugs/lost-release-of-a-destroyed-leader.md)
@@ -485,6 +495,7 @@
 - [A redirected atomic batch was refused by its own charge](bugs/redirected-batch-charged.md)
 - [Reflection had no memory limit](bugs/reflection-memory.md)
 - [One tenant's 401s slowed the others behind a proxy](bugs/refusal-closes-a-shared-connection.md)
+- [A refusal made the client delay or refuse unrelated calls](bugs/refusal-suppresses-unrelated-calls.md)
 - [A session went backwards after `condition_failed`](bugs/refusal-without-timestamp.md)
 - [A change that had got `condition_failed` was applied later](bugs/refused-change-applies-later.md)
 - [A copy from before a cluster's growth served alone at a new address](bugs/refused-copy-confirms-small-cluster.md)
@@ -501,9 +512,11 @@
 - [A repair waited for a nearly full node](bugs/repair-waits-for-nearly-full-node.md)
 - [A repeat of an applied write was "not applied" after its tenant's deletion](bugs/repeat-after-deletion.md)
 - [A repeat got `below_watermark`, and the first call committed afterwards](bugs/repeat-is-refused-before-the-commit.md)
+- [An idempotency key was accepted with a shorter TTL](bugs/repeat-with-a-shorter-ttl.md)
 - [A repeat with another condition reported success](bugs/repeat-with-another-condition.md)
 - [A repeated write-batch reversed the writes to one key](bugs/repeated-batch-order.md)
 - [The repeat of a failed transaction had a timestamp below its cause](bugs/repeated-failure-precedes-its-cause.md)
+- [A repeated join displaced a node that was returning](bugs/repeated-join-displaces-a-returning-node.md)
 - [A leader resent its backlog to a full follower without a pause](bugs/resends-to-a-full-follower.md)
 - [After a peer's restart, deletes no longer freed a full follower](bugs/reserve-floors.md)
 - [While the zone with most nodes was down, a restarted node never verified its clock](bugs/restart-in-a-minority-waits.md)
@@ -517,9 +530,11 @@
 - [Some restores dropped unexpired keys, and others wrote expired ones](bugs/restores-misjudge-expiries.md)
 - [A resumed `export-all` hid a rollback](bugs/resumed-export-hides-rollback.md)
 - [A resumed restore undid the operator's settings](bugs/resumed-restore-resets-settings.md)
+- [A resumed rollback skipped its check for a simultaneous one](bugs/resumed-rollback-skips-its-check.md)
 - [A decommissioned node received the only replica of a shard](bugs/retired-node-received-replicas.md)
 - [Retry records passed both byte quotas](bugs/retry-records-bypass-byte-quotas.md)
-- [A returning zone connects to every node at once](bugs/returning-zone-connects-to-every-node.md)
+- [A returning zone connected to every node at once](bugs/returning-zone-connects-to-every-node.md)
+- [The backlog of a returning zone stalled the puts of the other zones](bugs/returning-zone-stalls-puts.md)
 - [A revocation is unconfirmed just after a node's restart](bugs/revocation-misses-a-restarted-node.md)
 - [A revoked token's control reads in progress were answered](bugs/revoked-control-read.md)
 - [Clients with a revoked token kept all other callers out](bugs/revoked-fleet-blocks-handshakes.md)
@@ -527,8 +542,10 @@
 - [A revoked token deleted a tenant after the confirmation](bugs/revoked-token-deletes-tenant.md)
 - [A revoked token's waiting put replaced a write made after the confirmation](bugs/revoked-token-overwrites-later-write.md)
 - [Revoked tokens stayed in every node's memory](bugs/revoked-tokens-in-memory.md)
+- [Revoked tokens stayed in the catalog](bugs/revoked-tokens-in-the-catalog.md)
 - [After a rollback to before the second node joined, new writes were lost](bugs/rollback-before-growth-loses-later-writes.md)
 - [A rollback deleted keys that clients wrote while it ran](bugs/rollback-deletes-concurrent-writes.md)
+- [A rollback beside a continuous backup exceeds `--memory 256MiB` (open)](bugs/rollback-exceeds-memory.md)
 - [`--in-place` refused the backup that the cluster had been restored from](bugs/rollback-refuses-source-backup.md)
 - [Two rollbacks with the same start timestamp left a mixture of their backups](bugs/rollbacks-with-one-start-mix.md)
 - [A rolled-back approver aborts a recorded declaration](bugs/rolled-back-approver-aborts-a-declaration.md)
@@ -563,6 +580,7 @@
 - [Slow transfers kept others from the memory for large data](bugs/slow-transfers-fill-a-queue.md)
 - [Slow uploads above the memory budget aborted each other](bugs/slow-uploads-abort-each-other.md)
 - [A watch on a slow link, or with a slow reader, never advanced](bugs/slow-watch-never-advances.md)
+- [Small calls with many items exceeded `--memory`](bugs/small-batches-exceed-memory.md)
 - [Small Raft snapshots exhausted a full disk's reserve](bugs/small-snapshots-exhaust-reserve.md)
 - [A common error in small steps reached the timestamps at once](bugs/small-steps-skip-holdover.md)
 - [Raft snapshots filled the disk of a node that was catching up](bugs/snapshot-consumes-reserve.md)
@@ -572,6 +590,7 @@
 - [A snapshot named one tenant and held another](bugs/snapshot-of-another-tenant.md)
 - [A node freed no value file while it sent a Raft snapshot](bugs/snapshot-pins-all-value-files.md)
 - [A loop of snapshots filled the catalog with results](bugs/snapshot-result-growth.md)
+- [Raft snapshots, and the compactions after them, took the last free space](bugs/snapshots-exhaust-disk.md)
 - [A sole voter served a disk that it knew to be old](bugs/sole-voter-serves-old-disk.md)
 - [With slow syncs, a voter campaigned against the candidate that it had just supported](bugs/split-votes-with-slow-syncs.md)
 - [A shard did not split while a member was down](bugs/split-waits-for-a-member-that-is-down.md)
@@ -589,7 +608,7 @@
 - [A stalled watch ended the other calls on its connection](bugs/stalled-watch-closes-connection.md)
 - [One stalled disk failed every backup](bugs/stalled-worker-holds-requests.md)
 - [A clock's error at its start added to a later small step](bugs/start-error-adds-to-a-step.md)
-- [The start of equal stalls on three nodes degrades one by chance](bugs/start-of-equal-stalls-degrades-a-node.md)
+- [The start of equal stalls on three nodes degraded one by chance](bugs/start-of-equal-stalls-degrades-a-node.md)
 - [A node could not start on a volume without free space, and a failed start could panic](bugs/start-on-a-full-volume.md)
 - [A restarted node with a right clock adopted an outlier's time](bugs/started-node-adopts-an-outlier.md)
 - [Starved nodes with thousands of shards do not recover from a restart](bugs/starved-restart.md)
@@ -636,6 +655,7 @@
 - [A truncated manifest made Pebble delete its newest tables](bugs/truncated-manifest.md)
 - [A TTL grows by the lead of the timestamps (open)](bugs/ttl-grows-by-the-lead.md)
 - [A cluster of two nodes stayed down after a reboot, once a founder had been replaced](bugs/two-nodes-count-retired-founder.md)
+- [Backups by two releases deleted each other's files](bugs/two-releases-delete-a-backup.md)
 - [Calls without a token held unbounded memory](bugs/unauthenticated-grpc-calls.md)
 - [Large puts to an unavailable shard got their tenant's other large puts refused](bugs/unavailable-shard-holds-tenant-memory.md)
 - [One unavailable shard stopped the backup of all tenants](bugs/unavailable-shard-stops-backup.md)
@@ -653,7 +673,7 @@
 - [Small gRPC responses took unbounded memory on a slow link](bugs/unsent-grpc-responses.md)
 - [More input that an unset variable leaves was accepted](bugs/unset-variables.md)
 - [An idle shard without a split key was rescanned every second](bugs/unsplittable-shard-is-rescanned.md)
-- [An approver with an unverified clock keeps a declaration pending](bugs/unverified-approver-keeps-a-declaration-pending.md)
+- [An approver with an unverified clock kept a declaration pending](bugs/unverified-approver-keeps-a-declaration-pending.md)
 - [After an upgrade, the backup took its own manifest for a clone's](bugs/upgrade-round-is-another-history.md)
 - [The upgrade test raced with a refused node's exit](bugs/upgrade-test-races-with-exit.md)
 - [A backup to a URL succeeded into a local directory](bugs/url-as-directory.md)
