@@ -16,7 +16,7 @@ import (
 // connectClient waits as a new connection of owner does, and returns for how long.
 func connectClient(t *testing.T, limiter *Limiter, host netip.Addr, owner any) time.Duration {
 	startedAt := time.Now()
-	assert.NoError(t, limiter.awaitHandshakeTurn(host, nil))
+	assert.NoError(t, limiter.awaitHandshakeTurn(host, nil, ignoreQueue))
 	time.Sleep(limiter.attributeHandshake(host, owner))
 	return time.Since(startedAt)
 }
@@ -57,7 +57,7 @@ func startLargeFleet(t *testing.T, limiter *Limiter) *atomic.Int64 {
 		host := netip.AddrFrom4([4]byte{198, 18, byte(index >> 8), byte(index)})
 		clients.Go(func() {
 			for time.Sleep(time.Duration(index) * time.Millisecond); t.Context().Err() == nil; time.Sleep(time.Second) {
-				if limiter.awaitHandshakeTurn(host, nil) == nil {
+				if limiter.awaitHandshakeTurn(host, nil, ignoreQueue) == nil {
 					connectionCount.Add(1)
 					time.Sleep(limiter.attributeHandshake(host, "fleet"))
 				}
@@ -99,7 +99,7 @@ func TestOtherOwnerConnectsFromTheHostOfALargeFleet(t *testing.T) {
 		for index := range 1000 {
 			clients.Go(func() {
 				for time.Sleep(time.Duration(index) * time.Millisecond); t.Context().Err() == nil; time.Sleep(time.Second) {
-					if limiter.awaitHandshakeTurn(floodingHost, nil) == nil {
+					if limiter.awaitHandshakeTurn(floodingHost, nil, ignoreQueue) == nil {
 						time.Sleep(limiter.attributeHandshake(floodingHost, "fleet"))
 					}
 				}
@@ -112,7 +112,7 @@ func TestOtherOwnerConnectsFromTheHostOfALargeFleet(t *testing.T) {
 		for attemptError := errHandshakeRate; attemptError != nil; {
 			require.NoError(t, ctx.Err())
 			attempt, cancel := context.WithTimeout(ctx, 200*time.Millisecond)
-			attemptError = limiter.awaitHandshakeTurn(floodingHost, attempt.Done())
+			attemptError = limiter.awaitHandshakeTurn(floodingHost, attempt.Done(), ignoreQueue)
 			cancel()
 		}
 		require.Zero(t, limiter.attributeHandshake(floodingHost, "other"))
@@ -145,7 +145,7 @@ func TestRefusedHostsLeaveTheQueueOfTheirFormerOwner(t *testing.T) {
 			limiter.handshakes.recordHost(host, Unauthenticated)
 			clients.Go(func() {
 				for time.Sleep(time.Duration(index) * time.Millisecond); t.Context().Err() == nil; time.Sleep(time.Second) {
-					_ = limiter.awaitHandshakeTurn(host, nil)
+					_ = limiter.awaitHandshakeTurn(host, nil, ignoreQueue)
 				}
 			})
 		}
@@ -155,8 +155,10 @@ func TestRefusedHostsLeaveTheQueueOfTheirFormerOwner(t *testing.T) {
 		limiter.ownerQueues.recordOwner(valid, "fleet")
 		limiter.handshakes.recordHost(valid, Client)
 		for range 10 {
-			require.NoError(t, limiter.awaitHandshakeTurn(valid, nil))
+			require.NoError(t, limiter.awaitHandshakeTurn(valid, nil, ignoreQueue))
 		}
 		require.Less(t, time.Since(startedAt), time.Second)
 	})
 }
+
+func ignoreQueue(*handshakeLimiter) {}

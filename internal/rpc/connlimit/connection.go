@@ -66,7 +66,7 @@ func (c *Connection) AwaitHandshake() error {
 	}
 	c.isAwaitingTurn.Store(true)
 	defer c.isAwaitingTurn.Store(false)
-	err := c.limiter.awaitHandshakeTurn(c.getHost(), c.aborted)
+	err := c.limiter.awaitHandshakeTurn(c.getHost(), c.aborted, c.setQueue)
 	if err == nil && c.isClosedByCaller() { // Its key exchange would only delay the live waiters.
 		c.limiter.handshakes.refundTurn()
 		err = net.ErrClosed
@@ -74,6 +74,20 @@ func (c *Connection) AwaitHandshake() error {
 	c.hasHandshakeTurn.Store(err == nil)
 	c.isHandshakePending.Store(err == nil)
 	return err
+}
+
+// setQueue counts the connection toward an owner's queue, so that its waiters displace only each other, or with nil toward its host again.
+func (c *Connection) setQueue(queue *handshakeLimiter) {
+	var owner any = queue
+	if queue == nil {
+		owner = c.getHost()
+	}
+	c.limiter.mutex.Lock()
+	defer c.limiter.mutex.Unlock()
+	if c.owner != nil && c.getClass() == Unauthenticated {
+		c.limiter.removeConnection(c)
+		c.limiter.addConnection(c, Unauthenticated, owner)
+	}
 }
 
 func (c *Connection) recordHandshakeSuccess() {

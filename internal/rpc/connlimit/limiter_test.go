@@ -2,6 +2,7 @@ package connlimit
 
 import (
 	"net"
+	"sync"
 	"testing"
 	"time"
 
@@ -101,4 +102,35 @@ func TestGracePeriodDelaysEviction(t *testing.T) {
 	require.Error(t, accepted.BeginRequest(Client, nil))
 	require.Positive(t, f.admitNew(&Connection{}))
 	require.Equal(t, []bool{true, true}, listOpen(used, accepted))
+}
+
+// The connections of one host stand for the fleet, since the limiter sees only that they have one owner.
+func TestWaitersOfAnOwnersQueueDisplaceOnlyEachOther(t *testing.T) {
+	f := startFixture(t, 5)
+	acceptHandshake := func() *Connection {
+		accepted := f.acceptConnection()
+		accepted.RecordUse()
+		return accepted
+	}
+	others := []*Connection{acceptHandshake(), acceptHandshake()}
+	host := others[0].getHost()
+	f.ownerQueues.recordOwner(host, "fleet")
+	f.ownerQueues.queues["fleet"] = newHandshakeQueue(time.Hour, 0)
+	require.NoError(t, f.ownerQueues.findQueue(host, 0).awaitTurn(host, nil))
+	var waiters sync.WaitGroup
+	defer waiters.Wait()
+	for range 3 {
+		waiter := acceptHandshake()
+		defer waiter.Abort()
+		waiters.Go(func() { _ = waiter.AwaitHandshake() })
+	}
+	queue := f.ownerQueues.findQueue(host, 0)
+	require.Eventually(t, func() bool {
+		queue.mutex.Lock()
+		defer queue.mutex.Unlock()
+		return queue.queues[host] != nil && len(queue.queues[host].waiters) == 3
+	}, maxHandshakeWait, time.Millisecond)
+	f.acceptConnection()
+	require.Equal(t, []bool{true, true}, listOpen(others...))
+	require.EqualValues(t, 1, f.GetStats(Unauthenticated).EvictedCount)
 }

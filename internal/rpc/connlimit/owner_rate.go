@@ -68,9 +68,12 @@ func (q *ownerQueues) findQueue(host netip.Addr, interval time.Duration) *handsh
 func (l *Limiter) getOwnerInterval() time.Duration { return l.handshakes.interval / ownerRateFactor }
 
 // awaitHandshakeTurn is handshakeLimiter.awaitTurn, first in the queue of the host's owner. A peer's host has no owner, nor has one that was refused since.
-func (l *Limiter) awaitHandshakeTurn(host netip.Addr, aborted <-chan struct{}) error {
+// setQueue is called with that queue before the wait in it, and with nil afterwards.
+func (l *Limiter) awaitHandshakeTurn(host netip.Addr, aborted <-chan struct{}, setQueue func(*handshakeLimiter)) error {
 	if queue := l.ownerQueues.findQueue(host, l.getOwnerInterval()); queue != nil && !l.handshakes.isPeerOrRefused(host) {
-		if err := queue.awaitTurn(host, aborted); err != nil {
+		setQueue(queue)
+		err := queue.awaitTurn(host, aborted)
+		if setQueue(nil); err != nil {
 			return err
 		}
 	}
