@@ -40,6 +40,7 @@ type proposal struct {
 	// callCount and stepCount include the calls that were evaluated without a result.
 	byteCount, callCount, stepCount int
 	isApplied                       bool
+	proposedAt                      time.Duration
 }
 
 type result struct {

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"slices"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/base/clusterversion"
 	"github.com/driftproof/driftproof/internal/base/hlc"
@@ -23,12 +24,25 @@ func (r *Replica) proposeWrites() {
 		if l.groups.unproposed = nil; len(p.results)+len(p.reads)+len(p.command.Records)+len(p.command.GroupSizes) > 0 {
 			p.command.Ceiling = uint64(r.leader.GetCeiling())
 			r.host.Space().RecordAllocation(uint64(p.byteCount))
+			p.proposedAt = r.now()
 			for _, result := range p.results {
-				result.call.Timing.ProposedAt = r.now()
+				result.call.Timing.ProposedAt = p.proposedAt
 			}
 			l.propose(p)
 		}
 	}
+}
+
+// GetCommitDelay returns how long the oldest unapplied write of a leader has waited, or 0.
+func (r *Replica) GetCommitDelay() time.Duration {
+	if r.leader != nil {
+		for _, p := range r.leader.proposals {
+			if p.proposedAt != 0 && !p.isApplied {
+				return r.now() - p.proposedAt
+			}
+		}
+	}
+	return 0
 }
 
 // fillProposal evaluates queued writes until p is full.

@@ -18,6 +18,8 @@ const (
 	minCatchUpRate, minPacedRequestRate = 4 << 20, 200
 	// maxFetchBurstBytes is the most credit that an empty queue keeps.
 	maxFetchBurstBytes = 1 << 20
+	// maxPacedCommitDelay is how long a write may wait for the other voters, whatever the cause, before its shard's fetches are not paced.
+	maxPacedCommitDelay = 250 * time.Millisecond
 	// fetchPollInterval separates the checks of the waiting fetches.
 	fetchPollInterval = 10 * time.Millisecond
 )
@@ -26,6 +28,7 @@ const (
 type queuedFetch struct {
 	shard     *wire.Descriptor
 	byteCount int64
+	isAwaited bool
 	run       func()
 }
 
@@ -95,7 +98,7 @@ func (q *fetchQueue) addCredit() {
 
 // startIfDue requires q.mutex.
 func (q *fetchQueue) startIfDue(fetch queuedFetch, mayUseCredit bool) bool {
-	if q.isBusy && !q.mayBlockCommits(fetch.shard) {
+	if q.isBusy && !fetch.isAwaited && !q.mayBlockCommits(fetch.shard) {
 		if !mayUseCredit || q.creditBytes < 0 {
 			return false
 		}
@@ -110,7 +113,7 @@ func (q *fetchQueue) mayBlockCommits(shard *wire.Descriptor) bool {
 	s := q.store
 	return slices.ContainsFunc(shard.Replicas, func(member *wire.Replica) bool {
 		peer := s.peers.GetView().GetPeer(member.Node())
-		return member.IsVoter() && member.Node() != s.config.Node && (!peer.IsAlive() || peer.SyncLatency > lease.MaxFastSyncLatency || peer.DiskFull)
+		return member.IsVoter() && member.Node() != s.config.Node && (!peer.IsAlive() || peer.IsDegraded || peer.SyncLatency > lease.MaxFastSyncLatency || peer.DiskFull)
 	})
 }
 

@@ -25,10 +25,11 @@ func startReads(c *Cluster, tenant kvclient.TenantInfo) (stop func()) {
 
 func TestBusyLeaderPacesABacklogThatNoCommitNeeds(t *testing.T) {
 	const backlogBytes = 14 << 20
-	for name, test := range map[string]struct{ hasReads, losesVoter, isPaced bool }{
-		"busy":                 {hasReads: true, isPaced: true},
-		"idle":                 {},
-		"the other voter dies": {hasReads: true, losesVoter: true},
+	for name, test := range map[string]struct{ hasReads, losesVoter, losesAppends, isPaced bool }{
+		"busy":                                 {hasReads: true, isPaced: true},
+		"idle":                                 {},
+		"the other voter dies":                 {hasReads: true, losesVoter: true},
+		"the other voter gets only heartbeats": {hasReads: true, losesAppends: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, retainingConfig, func(c *Cluster) {
@@ -43,6 +44,11 @@ func TestBusyLeaderPacesABacklogThatNoCommitNeeds(t *testing.T) {
 				c.WaitUntil("the backlog has started", func() bool { return link.SentBytes > 2<<20 })
 				if test.losesVoter {
 					c.Nodes[1].Kill()
+				}
+				if test.losesAppends {
+					c.GetLink(c.Nodes[0], c.Nodes[1]).DropsBulkFrames = true
+					defer c.HealNetwork()
+					c.Go(func() { c.NewClient().Write(tenant, "waiting", Write{}) })
 				}
 				c.Sleep(time.Second)
 				require.Equal(c, test.isPaced, link.SentBytes < backlogBytes*2/3, "%d bytes are sent", link.SentBytes)
