@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	pb "github.com/driftproof/driftproof/api/driftproof/v1"
 	"github.com/driftproof/driftproof/internal/server/apijson"
@@ -175,6 +176,8 @@ func TestResumedNodeDelaysTheRequestsInItsSockets(t *testing.T) {
 	f.createTenant("acme", "key", "0")
 	node := f.Nodes[0]
 	require.NoError(t, node.Pause())
+	// The signal stops the threads one by one, and the last of them could still read the request.
+	require.NoError(t, unix.Waitid(unix.P_PID, node.PID(), nil, unix.WSTOPPED|unix.WNOWAIT, nil))
 	resumeAt := time.Now().Add(2 * time.Second)
 	time.AfterFunc(time.Until(resumeAt), func() { _ = node.Resume() }) // After an error, the request times out.
 	harness.Tenant{Name: "acme"}.MakePut("key", "1").RequireSuccess(t, node)
