@@ -85,6 +85,10 @@ func (s *Store) tickHealth(now hlc.Reading, interval time.Duration) {
 	s.backlogs.markLaggingPeers(sample.Peers)
 	sample.Loss = s.measureLoss(len(sample.Peers), now.Monotonic)
 	previous, status := h.getStatus(), h.monitor.Update(sample, now.Monotonic)
+	// Unlike one with a hung sync, such a node still acknowledges writes, so it only avoids leading.
+	if s.readMonitor.hungAt.Load() != 0 {
+		status.Cause, status.Delay, status.LeaderTransferShare = health.CauseDisk, readHangTimeout, 1
+	}
 	h.status.Store(&status)
 	if status.IsDegraded() && !previous.IsDegraded() {
 		s.config.Logger.Warn("this node is slower than its peers, and hands over its leaderships", "cause", status.Cause, "delay", status.Delay, "peer_delay", status.PeerDelay,

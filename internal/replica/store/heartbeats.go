@@ -129,7 +129,7 @@ func (h *heartbeats) makeHeartbeat(to keyspace.NodeID, kind heartbeatKind) *wire
 	return heartbeat
 }
 
-// updateDiskHang makes the node silent until its hung sync or read ends, once all its shards have a majority with fast disks without it.
+// updateDiskHang makes the node silent until its hung sync ends, once all its shards have a majority with fast disks without it.
 // It can neither answer a rebooted peer (R5) nor take a snapshot, and only silence makes the peers stop waiting for it (R4).
 // A shard that needs the node keeps it, because it still confirms reads.
 func (h *heartbeats) updateDiskHang() {
@@ -139,8 +139,5 @@ func (h *heartbeats) updateDiskHang() {
 		return member.Node() != s.config.Node && peer.IsAlive() && peer.SyncLatency <= lease.MaxFastSyncLatency
 	}
 	needsNode := func(replica *shard.Replica) bool { return !replica.Status().Descriptor.HasQuorum(isFastPeer) }
-	// Beside a hung read the node can still acknowledge writes, so it returns as soon as a shard needs it.
-	now := s.config.Clock.Read()
-	staysSilent := h.isDiskHung.Load() && s.syncer.getSyncAge(now) >= diskHangTimeout
-	h.isDiskHung.Store(staysSilent || (s.getDiskStallAge(now) >= diskHangTimeout && !slices.ContainsFunc(s.registry.list(), needsNode)))
+	h.isDiskHung.Store(s.syncer.getSyncAge(s.config.Clock.Read()) >= diskHangTimeout && (h.isDiskHung.Load() || !slices.ContainsFunc(s.registry.list(), needsNode)))
 }

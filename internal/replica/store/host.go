@@ -28,7 +28,7 @@ func (s *Store) readConditions() consensus.Conditions {
 		Now:                 now,
 		SyncedSequence:      s.syncer.getAcknowledgedSequence(),
 		SyncLatency:         s.getDiskLatency(now),
-		IsDiskStalled:       s.getDiskStallAge(now) > diskStallTimeout,
+		IsDiskStalled:       s.syncer.getSyncAge(now) > diskStallTimeout,
 		IsDegraded:          s.health.getStatus().IsDegraded(),
 		LeaderTransferShare: s.health.getStatus().LeaderTransferShare,
 		IsOverloaded:        s.isOverloaded.Load(),

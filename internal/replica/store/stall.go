@@ -9,15 +9,15 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// readHangTimeout is the age from which one read of a file counts as a sync of that age. It leaves a request the time for another attempt.
+// readHangTimeout is the age from which one read of a file degrades the node. It leaves a request the time for another attempt.
 const readHangTimeout = 2 * time.Second
 
 // readMonitor times the engine's oldest read of a file. A whole get or scan can take long on a disk that is only busy.
 type readMonitor struct {
 	// age excludes pauses of the process. It and tickedAt belong to tickReads.
 	age, tickedAt time.Duration
-	// hungAt is the monotonic time at which age reached readHangTimeout, and hungAge is age. Both are 0 below that.
-	hungAt, hungAge atomic.Int64
+	// hungAt is the monotonic time at which age reached readHangTimeout, or 0 below that.
+	hungAt atomic.Int64
 }
 
 func (s *Store) tickReads(now time.Duration) {
@@ -26,21 +26,14 @@ func (s *Store) tickReads(now time.Duration) {
 	if !s.config.Engine.PollPendingReads() {
 		m.age = 0
 		m.hungAt.Store(0)
-		m.hungAge.Store(0)
-	} else if m.age >= readHangTimeout && m.hungAge.Swap(int64(m.age)) == 0 {
-		m.hungAt.Store(int64(now))
-		s.config.Logger.Warn("a read of a file has not returned, so the disk counts as stalled", "duration", m.age)
+	} else if m.age >= readHangTimeout && m.hungAt.CompareAndSwap(0, int64(now)) {
+		s.config.Logger.Warn("a read of a file has not returned", "duration", m.age)
 	}
-}
-
-// getDiskStallAge returns the age of the sync in progress, or that of a hung read.
-func (s *Store) getDiskStallAge(now hlc.Reading) time.Duration {
-	return max(s.syncer.getSyncAge(now), time.Duration(s.readMonitor.hungAge.Load()))
 }
 
 // getDiskLatency returns the one measure by which members judge this disk.
 func (s *Store) getDiskLatency(now hlc.Reading) time.Duration {
-	return max(s.getDiskStallAge(now), time.Duration(s.syncer.peakLatency.Load()))
+	return max(s.syncer.getSyncAge(now), time.Duration(s.syncer.peakLatency.Load()))
 }
 
 // GetLatestStall returns the monotonic time of the most recent stall of a worker or a read that still lasts, or 0.

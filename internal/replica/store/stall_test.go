@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/replica/lease"
 	"github.com/driftproof/driftproof/internal/storage/mvcc"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -79,18 +80,16 @@ func TestHungReadCountsAsAStall(t *testing.T) {
 			f.advanceTime()
 		}
 		require.NotZero(f, f.store.GetLatestStall(), "no stall ends the client streams, so the read is not repeated elsewhere")
-		require.True(f, f.store.readConditions().IsDiskStalled, "the leaderships stay")
-		require.Nil(f, f.store.heartbeats.makeHeartbeat(2, heartbeatReply), "the node does not count as down")
-
-		f.stopPeer(3)
-		f.advanceTime()
-		require.NotNil(f, f.store.heartbeats.makeHeartbeat(2, heartbeatReply), "the node stays down although its shard needs it")
+		conditions, heartbeat := f.store.readConditions(), f.store.heartbeats.makeHeartbeat(2, heartbeatReply)
+		require.True(f, conditions.IsDegraded && conditions.LeaderTransferShare == 1, "the leaderships stay")
+		require.True(f, heartbeat.GetIsDegraded(), "the node takes leaderships, or no longer completes a majority")
+		require.Less(f, time.Duration(heartbeat.SyncLatency), lease.MaxFastSyncLatency, "elections wait for the read")
 
 		isResumed.Store(true)
 		f.advanceTime()
 		require.True(f, isFinished.Load())
 		require.Zero(f, f.store.GetLatestStall())
-		require.NotNil(f, f.store.heartbeats.makeHeartbeat(2, heartbeatReply))
+		require.False(f, f.store.heartbeats.makeHeartbeat(2, heartbeatReply).IsDegraded)
 	})
 }
 
