@@ -81,3 +81,20 @@ func TestEntryWithoutDataKeepsAFullFollowerCurrent(t *testing.T) {
 		require.True(f, isAppended(testReserveBytes/16, binary.LittleEndian.AppendUint64(nil, 100)))
 	})
 }
+
+// A restart makes a backlog of the few entries that the follower has missed.
+func TestNeededBacklogWithoutDataMayUseTheLastSpace(t *testing.T) {
+	const availableBytes = testReserveBytes / 16
+	fileSystem := vfs.NewMem()
+	runWithEngineFS(t, fileSystem, func(f *storeFixture) {
+		isAppended := func(neededContext []byte) bool {
+			f.setAvailableBytes(fileSystem, availableBytes)
+			initialIndex := f.getLastIndex()
+			f.deliverCommand(&wire.Command{Sequence: 1}, initialIndex+1, neededContext)
+			return f.getLastIndex() > initialIndex
+		}
+		require.False(f, isAppended(nil))
+		require.False(f, isAppended(binary.LittleEndian.AppendUint64(nil, availableBytes/2)))
+		require.True(f, isAppended(binary.LittleEndian.AppendUint64(nil, 100)))
+	})
+}

@@ -17,6 +17,9 @@ import (
 // neededContextBytes is the length of the context that markNeededAppend sets.
 const neededContextBytes = 8
 
+// A needed backlog without data has no floor if it is at most the available space divided by smallBacklogDivisor.
+const smallBacklogDivisor = 16
+
 // spaceGuard drops each append and snapshot that does not fit on this node's disk, and the leader then pauses the replica (S12).
 // That stays a voter, so its shard recovers from any other failure once the disk has space. It is safe for concurrent use.
 type spaceGuard struct {
@@ -52,7 +55,7 @@ func (g *spaceGuard) admitAppend(slot *slot, received envelope) (isAdmitted bool
 	case class != diskspace.Quorum && isInFlight:
 		isAdmitted = space.Allocate(diskspace.Cleanup, byteCount)
 	// These entries are small, and the deletion of a tenant may be the only way to free the disk. CheckCatalogSpace stops those that only take space.
-	case isInFlight:
+	case class == diskspace.Quorum && (isInFlight || (isNeeded && binary.LittleEndian.Uint64(message.Context) <= space.GetUsage().AvailableBytes/smallBacklogDivisor)):
 		space.RecordAllocation(byteCount)
 		isAdmitted = true
 	// Only the whole backlog lets the shard commit again.
