@@ -36,3 +36,6 @@ A node stops when anyone else appends to the log, so it delays no operator. Revo
 
 `TestTokenOfADeletedTenantIsRevokedOnceNothingIsReadable` has eight cases. On three real nodes with an interval of one second, a deleted and a re-created tenant lost their old tokens, and one with a snapshot did after its release.
 Each node scans the tenants' index every 10 to 20 minutes. An old snapshot of the cluster delays all of these revocations.
+
+**Two gaps,** found by an independent model. `token revoke` confirmed any ID with the sequence number of a deleted token, so a mistyped ID left a leaked token valid. Such an ID is now refused, the right one too: `TestDelayedCreationRestoresNoDeletedToken`.
+And one old snapshot of the cluster stopped the revocation for all later tenants. The tenants at each such snapshot are now listed separately: a case of `TestTokenOfADeletedTenantIsRevokedOnceNothingIsReadable`.

@@ -128,9 +128,10 @@ func TestDelayedCreationRestoresNoDeletedToken(t *testing.T) {
 			repeated, err := a.createToken(t.Context(), activeCreation)
 			require.NoError(t, err)
 			require.Equal(t, activeID, repeated.token.Id)
-			revoked, err := a.revokeToken(t.Context(), id)
-			require.NoError(t, err, "a repeat of the revocation")
-			require.Equal(t, id, revoked.token.Id)
+			for _, unverifiableID := range []uint64{id, id + 1} {
+				_, err = a.revokeToken(t.Context(), unverifiableID)
+				require.ErrorContains(t, err, "no valid token has ID", "a mistyped ID is reported as revoked")
+			}
 		}
 	})
 }

@@ -3,6 +3,7 @@ package auth
 // A deleted tenant's tokens still read its earlier timestamps. Nobody revokes them, so the nodes do once no such timestamp is readable.
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -50,7 +51,7 @@ func (a *Authenticator) revokeIfTenantIsDeleted(ctx context.Context, token *wire
 	return err
 }
 
-// listReadableTenants returns the tenants that have a hold, or that existed at readAt. No other tenant is readable below readAt, now or later (G1).
+// listReadableTenants returns the tenants that have a hold, or that existed at readAt or at an exact snapshot of the cluster. No other tenant is readable below readAt, now or later (G1).
 func (a *Authenticator) listReadableTenants(ctx context.Context) (isReadable map[uint64]bool, readAt uint64, err error) {
 	pages, err := a.scanLeader(ctx, []byte(keyspace.SafePointKey), []byte(keyspace.SafePointKey+"\x00"))
 	if err != nil || len(pages[0].Items) == 0 {
@@ -61,23 +62,32 @@ func (a *Authenticator) listReadableTenants(ctx context.Context) (isReadable map
 		return nil, 0, fmt.Errorf("decode the safe point: %w", err)
 	}
 	isReadable, readAt = map[uint64]bool{}, safePoint.Timestamp
-	for _, hold := range slices.Concat(safePoint.Holds, safePoint.ExactHolds, safePoint.RetentionHolds) {
+	for _, hold := range slices.Concat(safePoint.Holds, safePoint.RetentionHolds) {
 		if isReadable[hold.TenantId] = true; hold.TenantId == uint64(keyspace.CatalogTenant) {
 			readAt = min(readAt, hold.Timestamp)
 		}
 	}
+	for _, hold := range safePoint.ExactHolds {
+		if isReadable[hold.TenantId] = true; hold.TenantId == uint64(keyspace.CatalogTenant) && err == nil {
+			err = a.addExistingTenants(ctx, hold.Timestamp, isReadable)
+		}
+	}
+	return isReadable, readAt, cmp.Or(err, a.addExistingTenants(ctx, readAt, isReadable))
+}
+
+func (a *Authenticator) addExistingTenants(ctx context.Context, at uint64, isReadable map[uint64]bool) error {
 	index := keyspace.TenantIndexSpan()
 	for start := index.Start.UserKey(); len(start) > 0; {
-		page, err := a.scanLeaderAt(ctx, start, index.End.UserKey(), readAt)
+		page, err := a.scanLeaderAt(ctx, start, index.End.UserKey(), at)
 		if err != nil {
-			return nil, 0, err
+			return err
 		}
 		for _, item := range page.Items {
 			isReadable[binary.BigEndian.Uint64(item.Key[len(keyspace.TenantIndexPrefix):])] = true
 		}
 		start = page.ResumeKey
 	}
-	return isReadable, readAt, nil
+	return nil
 }
 
 // listTenantIDs returns the tenants with a token that is not revoked.

@@ -28,6 +28,7 @@ func TestTokenOfADeletedTenantIsRevokedOnceNothingIsReadable(t *testing.T) {
 		"deleted":                         {safePoint: 3, isRevoked: true},
 		"created again":                   {safePoint: 3, successorID: tenantID + 1, isRevoked: true},
 		"snapshot after the deletion":     {safePoint: 4, clusterHold: 3, isRevoked: true},
+		"snapshot before the creation":    {safePoint: 3, clusterHold: -2, isRevoked: true},
 		"within the retention":            {safePoint: 1},
 		"created within the retention":    {safePoint: -2},
 		"snapshot of the cluster":         {safePoint: 3, clusterHold: 1},

@@ -220,13 +220,17 @@ func (a *Authenticator) revokeToken(ctx context.Context, id uint64) (*Principal,
 	})
 }
 
-// readRemovedToken reads a revoked token that the table no longer has. Only id remains of one that the catalog has deleted too.
+// readRemovedToken reads a revoked token that the table no longer has.
+// Of one that the catalog has deleted too, nothing shows whether id is right, and a success would hide a mistyped one.
 func (a *Authenticator) readRemovedToken(ctx context.Context, id uint64) (*Principal, error) {
 	creation, err := a.readCreation(ctx, getSequence(id))
 	if err != nil {
 		return nil, err
 	}
-	return a.table.newPrincipal(cmp.Or(creation.GetToken(), &wire.Token{Id: id}), a.table.lastRevocation.Load()), nil
+	if creation == nil {
+		return nil, wire.InvalidArgumentf("no valid token has ID %d; if the ID is right, its token was revoked long ago", id)
+	}
+	return a.table.newPrincipal(creation.Token, a.table.lastRevocation.Load()), nil
 }
 
 // appendEntry appends entry until findResult, which sees the whole log, returns its effect or an error.
