@@ -520,6 +520,7 @@
 - [A leader resent its backlog to a full follower without a pause](bugs/resends-to-a-full-follower.md)
 - [After a peer's restart, deletes no longer freed a full follower](bugs/reserve-floors.md)
 - [While the zone with most nodes was down, a restarted node never verified its clock](bugs/restart-in-a-minority-waits.md)
+- [A nearly full node that had restarted never caught up on the catalog](bugs/restarted-full-follower-stops-the-catalog.md)
 - [A restarted node did not pass on a revocation](bugs/restarted-node-withholds-revocation.md)
 - [Restarts from one cursor exhausted a tenant's snapshots](bugs/restarts-exhaust-hold-snapshots.md)
 - [Restarts renewed a cut-off group's token table](bugs/restarts-renew-token-table.md)

@@ -17,3 +17,5 @@ The floor of puts would refuse the snapshot of an export on every full cluster.
 **Tests.** `TestCatalogRefusesAdditionsWithoutSpaceForDeletes`, `TestFullCatalogRefusesOnlyTheSnapshotsOfTenantsTokens`, `TestEntryWithoutDataKeepsAFullFollowerCurrent`. The same node now refused 29,578 creations in 100 s, and kept running.
 
 **Cost.** Below the floor of deletes, an export with a tenant's token cannot create its snapshot. The cluster's own records, an operator's snapshots and the changes that can free space have no floor. Nor has a follower beside a majority with space, which can therefore still exit.
+
+**Open.** An independent model used a node's last 8 MiB with 1,677 changes of a retention. A lower floor for those would refuse the change that frees space to a node that has only its ballast. `TestFullCatalogRefusesRepeatedChangesOfARetention` is expected to fail.

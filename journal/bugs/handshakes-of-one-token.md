@@ -40,7 +40,7 @@ Sending the fleet's addresses to the queue of the refused ones was rejected on p
 
 **Cost.** A connection that waits 5 s is closed, where the fleet was only slowed before. The first connection of a second owner from a flooding address can take several attempts.
 
-**Left.** At a shared address, only the delay of 500 ms applies, since nothing names a handshake's owner before its key exchange.
+**Left.** At a shared address, only the delay of 500 ms applies, since nothing names a handshake's owner before its key exchange. `TestHandshakesOfALargeFleetAtASharedAddressAreLimited` is expected to fail.
 
 **Regression.** An independent model showed that hosts with a revoked token kept their turns in their former owner's queue, which closed 11 of 71 connections with the new token. A refused host now skips that queue: `TestRefusedHostsLeaveTheQueueOfTheirFormerOwner`.
 The waiters also filled the limit of unauthenticated connections, each under its own address, so another tenant's shared address lost 247 of 248 connections. They now count toward their queue: `TestWaitersOfAnOwnersQueueDisplaceOnlyEachOther`.

@@ -80,7 +80,7 @@ A *marked* test is [expected to fail](../../docs/testing.md#known-issues). The [
 | One tenant fills the limits of relays and directory requests | [Fixed](../bugs/tenant-fills-relays.md) | `TestOneTenantLeavesRelaysAndDirectoryRequestsToOthers` |
 | Clients with an outdated CA or a revoked token delay new callers | [Fixed](../bugs/outdated-ca-blocks-handshakes.md) | `TestOnlyConsecutiveFailedHandshakesMakeAHostShareItsTurns`. Their first attempts look like anyone's |
 | A flood of TLS handshakes closes valid connections from its address | [Open](../bugs/handshake-flood.md) | Marked: `TestHandshakesCompleteBesideAFloodFromTheirAddress` |
-| Many reconnecting clients of one tenant exceed its rate of handshakes | [Fixed](../bugs/handshakes-of-one-token.md#large-fleets) | `TestHandshakesOfALargeFleetAreLimited`. At an address that several tenants share, a handshake has no known owner before its key exchange |
+| Many reconnecting clients of one tenant exceed its rate of handshakes | [Partly fixed](../bugs/handshakes-of-one-token.md#large-fleets) | `TestHandshakesOfALargeFleetAreLimited`. At an address that several tenants share, a handshake has no known owner before its key exchange |
 | A flood without credentials fills the budgets of gRPC health calls and of unknown tokens | Impossible | Nothing tells those calls from valid ones. Known tokens use other memory: `TestCallsWithoutATokenLeaveMemoryToOthers`. A node also learns a new token without a lookup |
 | A group of nodes that is cut off accepts a revoked token for up to `--max-token-table-age` | Impossible | No message reaches it, so it can only choose how long to serve. That flag is the choice: `TestCutOffGroupRefusesTokensAtTheMaximumTableAge` |
 | A node certificate can write to an unissued tenant ID or the catalog, or split to a merged shard's ID | Not a bug | A node's key [permits everything](../../docs/security.md), as does an unsecured node. The controller takes a new shard ID from the catalog for each split |
@@ -95,3 +95,5 @@ These were neither reproduced nor refuted, and have no marked test.
 | A restore of small records stalled for 30 s under the race detector | It was seen once, and [ten later runs passed](../bugs/bulk-retries-stall-the-worker.md) |
 | Puts of 6.5 KiB paused for 2 s after 1 GiB of log | Eight later runs did not repeat it |
 | A million keys that expire at once stalled other tenants for 1 s | It ended, in one run, with the limit of 5,000 expiries a second. Its cause is unknown |
+| A node's start displaces another briefly if its first registration arrives during the commit of a repeated join | By reading only |
+| A copy of an approver's disk from between its reservation and its approval aborts a recorded declaration | [By reading only](../bugs/unverified-approver-keeps-a-declaration-pending.md). The coordinator must be cut off at that moment too |

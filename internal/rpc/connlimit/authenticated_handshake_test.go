@@ -11,6 +11,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/driftproof/driftproof/internal/testing/knownissue"
 )
 
 // connectClient waits as a new connection of owner does, and returns for how long.
@@ -162,3 +164,25 @@ func TestRefusedHostsLeaveTheQueueOfTheirFormerOwner(t *testing.T) {
 }
 
 func ignoreQueue(*handshakeLimiter) {}
+
+func TestHandshakesOfALargeFleetAtASharedAddressAreLimited(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const duration = 20 * time.Second
+		limiter, proxy := &Limiter{handshakes: newHandshakeLimiter(1)}, netip.MustParseAddr("192.0.2.1")
+		connectClient(t, limiter, proxy, "other")
+		var connectionCount atomic.Int64
+		var clients sync.WaitGroup
+		for index := range 1000 {
+			clients.Go(func() {
+				end := time.Now().Add(duration)
+				for time.Sleep(time.Duration(index) * time.Millisecond); time.Now().Before(end); time.Sleep(time.Second) {
+					connectClient(t, limiter, proxy, "fleet")
+					connectionCount.Add(1)
+				}
+			})
+		}
+		clients.Wait()
+		maxCount := int64((ownerBurst+duration)/time.Second) * (ownerRateFactor + 1) * handshakesPerCore
+		require.LessOrEqual(knownissue.ExpectFailure(t), connectionCount.Load(), maxCount)
+	})
+}

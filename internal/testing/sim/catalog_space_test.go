@@ -2,10 +2,12 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/testing/knownissue"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -38,5 +40,22 @@ func TestCatalogRefusesAdditionsWithoutSpaceForDeletes(t *testing.T) {
 		require.NoError(c, appendTokenEntry(&wire.TokenLogEntry{RevokedId: 1}))
 		mustRelease(client, snapshot)
 		require.True(c, client.DeleteTenant(tenant).IsServed())
+	})
+}
+
+// Each change stores a result for over an hour, so enough of them fill any remaining space.
+func TestFullCatalogRefusesRepeatedChangesOfARetention(t *testing.T) {
+	const reserveBytes = 10 << 20
+	runScenarioWithSeeds(t, 1, retainingConfig, func(c *Cluster) {
+		client, _, _ := createTenantWithKey(c)
+		for _, node := range c.Nodes {
+			defer reportFreeSpace(node, 16<<10, reserveBytes)()
+		}
+		var err error
+		for count := 0; count < 200 && err == nil; count++ {
+			change := &wire.ChangeSettingsRequest_RetentionNs{RetentionNs: int64(c.config.Retention + time.Duration(count))}
+			err = client.session.ChangeSettings(t.Context(), &wire.ChangeSettingsRequest{Change: change})
+		}
+		require.Equal(knownissue.ExpectFailure(t), wire.Code_CODE_DISK_FULL, wire.CodeOf(err), "%v", err)
 	})
 }
