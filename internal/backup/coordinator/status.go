@@ -110,8 +110,11 @@ func (c *Coordinator) summarizeRecord(record *wire.BackupRecord) *wire.BackupSta
 	progress := newest.GetUntil()
 	status.State, status.LagNs = wire.BackupState_BACKUP_STATE_RUNNING, int64(max(now.Sub(hlc.Timestamp(cmp.Or(progress, record.StartedAt))), 0))
 	// Before the first window the changes count as progress, but only while the full backup can complete.
-	if progress < record.StartedAt && !c.isPersistent(c.failures.list()[stepFull]) {
+	if progress < record.StartedAt {
 		status.State, progress = wire.BackupState_BACKUP_STATE_STARTING, max(record.FlushedUntil, record.StartedAt)
+		if c.isPersistent(c.failures.list()[stepFull]) {
+			status.State = wire.BackupState_BACKUP_STATE_LAGGING
+		}
 	}
 	if now.Sub(hlc.Timestamp(progress)) > 2*time.Duration(record.Settings.FlushIntervalNs)+lagMargin {
 		status.State = wire.BackupState_BACKUP_STATE_LAGGING

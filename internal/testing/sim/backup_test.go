@@ -272,6 +272,30 @@ func TestFailingFirstFullBackupMakesTheBackupLag(t *testing.T) {
 	})
 }
 
+// The window of the stopped backup ended less than two flush intervals ago.
+func TestFailingFullBackupAfterARestartMakesTheBackupLag(t *testing.T) {
+	runScenarioWithSeeds(t, 1, Config{}, func(c *Cluster) {
+		client, tenant, _ := createTenantWithKey(c)
+		config := kvclient.BackupConfig{FlushInterval: 5 * time.Minute}
+		require.NoError(c, client.StartBackup(config))
+		c.WaitUntil("the backup runs", func() bool { return client.GetBackupStatus().State == "running" })
+		_, err := client.session.StopBackup(context.Background())
+		require.NoError(c, err)
+		client.MustPut(tenant, "later")
+		c.Sleep(20 * time.Second)
+		c.ObjectStore.Intercept = func(call StoreCall) error {
+			if call.Operation == storetest.Create && strings.HasPrefix(call.Name, "data/") {
+				return errors.New("the object is too large")
+			}
+			return call.Execute()
+		}
+		require.NoError(c, client.StartBackup(config))
+		c.Sleep(90 * time.Second)
+		require.EqualValues(c, "lagging", client.GetBackupStatus().State)
+		c.ObjectStore.Intercept = nil
+	})
+}
+
 // The old controller's request reaches the store after its successor has written that number and later ones.
 func TestDeposedControllerCannotForkTheManifests(t *testing.T) {
 	runScenario(t, Config{}, func(c *Cluster) {
