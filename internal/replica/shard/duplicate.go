@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 
 	"github.com/cespare/xxhash/v2"
@@ -84,7 +85,7 @@ func (e *evaluator) hasSameContent(call *Call, record mvcc.RetryRecord) (bool, e
 	if hasHeld, err := e.hasConditionHeld(call.tenant(), request.Key, request.Condition, request.ExpectedTimestamp, record.Timestamp); !hasHeld {
 		return false, err
 	}
-	if record.ContentHash != 0 && record.ContentHash != request.Expiry.GetTtlMs() {
+	if record.ContentHash != 0 && record.ContentHash != hashExpiry(request.Expiry) {
 		return false, nil
 	}
 	version, isPut, err := e.findVersion(call.tenant(), request.Key, record.Timestamp)
@@ -108,6 +109,9 @@ func hashContent(request *wire.Request) uint64 {
 	fields := binary.BigEndian.AppendUint64([]byte{byte(request.Operation), byte(request.Condition)}, request.ExpectedTimestamp)
 	return max(xxhash.Sum64(binary.BigEndian.AppendUint64(appendExpiry(fields, request.Expiry), xxhash.Sum64(request.Value))), 1)
 }
+
+// hashExpiry returns 0 for nil. It is stored, so it must not change.
+func hashExpiry(expiry *wire.Expiry) uint64 { return cmp.Or(expiry.GetTtlMs(), expiry.GetTimestamp()) }
 
 // appendExpiry appends nothing for nil, so the hashes of earlier builds remain valid.
 func appendExpiry(fields []byte, expiry *wire.Expiry) []byte {

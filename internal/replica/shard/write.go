@@ -236,7 +236,7 @@ func (r *Replica) evaluateMutations(call *Call, p *proposal, timestamp hlc.Times
 	if refusal == nil {
 		response, write.mutation.ExpiresAt = &wire.Response{}, r.computeExpiry(request.Expiry, timestamp)
 		if write.mutation.RecordRetry {
-			write.mutation.ContentHash = request.Expiry.GetTtlMs() // The version has the rest of the content, but not the start of a TTL.
+			write.mutation.ContentHash = hashExpiry(request.Expiry) // The version has the rest of the content, but not whether or when a TTL started.
 		}
 	} else {
 		// Recording a retry's refusal keeps a delayed earlier attempt from succeeding afterwards.

@@ -233,6 +233,17 @@ func TestRepeatedPutKeepsItsFirstExpiry(t *testing.T) {
 	})
 }
 
+func TestRepeatWithATTLIsRefusedAfterAnAbsoluteExpiry(t *testing.T) {
+	runScenario(t, Config{Retention: 30 * time.Second}, func(c *Cluster) {
+		client, tenant, _ := createTenantWithKey(c)
+		write := Write{ExpiresAt: c.Now().Timestamp().Add(time.Hour), IdempotencyID: c.NewIdempotencyID()}
+		require.Equal(c, client.Write(tenant, "key", write).Timestamp, client.Write(tenant, "key", write).Timestamp)
+		_, request := client.prepareWrite(tenant, "key", Write{TTL: time.Second, IdempotencyID: write.IdempotencyID})
+		_, err := client.openTenant(tenant).Write(context.Background(), request)
+		require.ErrorContains(c, err, "the idempotency key was already used")
+	})
+}
+
 func TestDistantExpiryCausesNoEntryBeforeItsTime(t *testing.T) {
 	const ttl = 11 * time.Minute
 	runScenario(t, Config{FlushInterval: time.Minute}, func(c *Cluster) {
