@@ -61,11 +61,24 @@ func (c *cluster) recoverAndCheckProgress(ctx context.Context, result *Result) {
 	err := c.waitForRecovery(ctx)
 	c.completeOneMerge(ctx)
 	if err == nil && len(selected) > 0 {
+		result.addCheck("replicas before the repair", c.checkNoReplicaDiffers(ctx))
 		random := rand.New(rand.NewPCG(c.config.Seed, 1<<33))
 		result.addCheck("progress", c.checkProgress(ctx, random, selected[random.IntN(len(selected))]))
 		err = c.waitForRecovery(ctx)
 	}
 	result.addCheck("recovery", err)
+}
+
+// checkNoReplicaDiffers precedes the outage, whose repair replaces replicas that the faults may have damaged.
+// The probe's load continues, so only the final comparison requires every checksum.
+func (c *cluster) checkNoReplicaDiffers(ctx context.Context) error {
+	checks, err := c.client.CheckReplicas(ctx, checksumTimeout)
+	for _, check := range checks {
+		if check.HasMismatch() {
+			err = errors.Join(err, fmt.Errorf("the replicas of shard %d differ: %+v", check.ShardID, check))
+		}
+	}
+	return err
 }
 
 // checkProgress holds o beside the probe's load, until the failed node's replicas are rebuilt, the quotas have taken effect,
