@@ -189,7 +189,7 @@ func (c *cluster) runLoad(ctx context.Context, p *probe, restores *restorer, res
 		return
 	}
 	result.addCheck("workload", errors.Join(err, activityErr, p.readBack(ctx)))
-	result.OverloadedAddCount = int(p.api.overloadedCount.Load())
+	result.OverloadedAddCount, result.FastMergeCount = int(p.api.overloadedCount.Load()), int(c.fastMergeCount.Load())
 	result.addCheck("watches", p.checkWatches(ctx))
 	result.addCheck("restores", errors.Join(restoreErr, restores.restoreAndRollBack(ctx)))
 	c.recorder.logf("restore", "%d restores recorded, and %d rollbacks compared", restores.restoreCount, restores.rollbackCount)

@@ -7,6 +7,8 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"runtime/debug"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -57,6 +59,10 @@ func TestMergesCompleteBetweenKillsAndPauses(t *testing.T) {
 	t.Log(result)
 	require.NoError(t, result.Err())
 	require.Positive(t, result.Faults["merge"].EffectCount)
+	// The race detector slows the flushes for which a merge waits.
+	if build, _ := debug.ReadBuildInfo(); !slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		require.Positive(t, result.FastMergeCount, "merges within %s", maxFastMergeDuration)
+	}
 }
 
 func TestLateAndRefusedRequestsApplyAtMostOnceWithLittleMemory(t *testing.T) {

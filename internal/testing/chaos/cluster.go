@@ -45,6 +45,8 @@ type cluster struct {
 	lossMutex sync.Mutex
 	// lostNodeID is the node ID of the disk loss that is not repaired yet, or 0.
 	lostNodeID atomic.Uint64
+	// fastMergeCount becomes Result.FastMergeCount.
+	fastMergeCount atomic.Int64
 	// hasSingleFaults is set if an impairment cannot overlap a fault that makes a second replica unavailable.
 	hasSingleFaults bool
 }

@@ -19,8 +19,10 @@ const (
 	// maxAddedShardCount bounds the growth of the shard count when merges fail or are not selected.
 	maxAddedShardCount = 64
 	// mergeTimeout bounds the wait for the outcome of a merge that has started. A shard waits up to 10 s for its flushes.
-	mergeTimeout  = 15 * time.Second
-	splitScanSize = 512
+	mergeTimeout = 15 * time.Second
+	// maxFastMergeDuration bounds the merges that Result.FastMergeCount counts.
+	maxFastMergeDuration = 3 * time.Second
+	splitScanSize        = 512
 )
 
 // An aborted merge leaves its nodes flushed, so one that follows at once needs less time.
@@ -143,11 +145,15 @@ func (c *cluster) mergeShards(ctx context.Context, e *event) error {
 func (c *cluster) waitForMerge(ctx context.Context, left, right *wire.Descriptor) error {
 	ctx, cancel := context.WithTimeout(ctx, mergeTimeout)
 	defer cancel()
+	startedAt := time.Now()
 	route, err := c.waitForRoute(ctx, right.StartKey, func(route *wire.Route) bool {
 		return route.Shard.ShardId != right.ShardId || route.Shard.Generation > right.Generation
 	})
 	if err == nil && route.Shard.ShardId != left.ShardId {
 		return fmt.Errorf("shard %d has aborted the merge", right.ShardId)
+	}
+	if err == nil && time.Since(startedAt) <= maxFastMergeDuration {
+		c.fastMergeCount.Add(1)
 	}
 	return err
 }

@@ -42,6 +42,8 @@ type Result struct {
 	Checks  []Check           `json:"checks"`
 	// OverloadedAddCount is the number of additions over gRPC that were refused as overloaded.
 	OverloadedAddCount int `json:"overloaded_add_count"`
+	// FastMergeCount is the number of merges that completed within maxFastMergeDuration.
+	FastMergeCount int `json:"fast_merge_count"`
 	// Intervals divide the time under faults.
 	Intervals []Interval `json:"intervals"`
 	// Trends is empty if there are too few intervals.
