@@ -124,7 +124,7 @@ func (c *Cluster) checkResponse(server *instance, request *wire.Request, respons
 		return
 	}
 	// The history shows a write below an earlier read only if both are of one key.
-	if !isRead && response.Timestamp <= highWater && !c.mayFollowRetryOnAnotherShard(request) {
+	if !isRead && response.Timestamp <= highWater && !c.mayFollowRetryOnAnotherShard(request, response.Timestamp) {
 		c.Errorf("T4: %s stamped a write on shard %d with %d, after the shard had answered with %d", server.node, request.ShardId, response.Timestamp, highWater)
 	}
 	id := keyspace.ShardID(request.ShardId)

@@ -60,10 +60,10 @@ func (e endpoint) delayCall(address string, request *wire.Request) bool {
 }
 
 // mayFollowRetryOnAnotherShard reports whether request is a delayed first attempt whose retry another shard may have applied.
-// After a merge it returns that shard's timestamp (T11).
-func (c *Cluster) mayFollowRetryOnAnotherShard(request *wire.Request) bool {
+// After a merge it returns that shard's timestamp (T11), which must satisfy T4 there.
+func (c *Cluster) mayFollowRetryOnAnotherShard(request *wire.Request, timestamp uint64) bool {
 	for write, attempts := range c.monitor.openAttempts {
-		if write.request == string(request.RequestId) && write.shard != request.ShardId && len(attempts) > 0 {
+		if write.request == string(request.RequestId) && write.shard != request.ShardId && len(attempts) > 0 && timestamp > attempts[0].highWater {
 			return c.lateCalls.delayedIDs[write.request]
 		}
 	}
