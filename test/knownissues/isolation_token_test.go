@@ -4,6 +4,7 @@ package knownissues_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -151,4 +152,18 @@ func TestFloodWithATenantTokenFailsNoOtherRequest(t *testing.T) {
 			f.requireIsolation(flood, f.connectFloodTarget(target))
 		})
 	}
+}
+
+// The callers delete the same keys, so each of them may be refused or run out of time.
+func TestFloodOfOverlappingRangeDeletionsFailsNoOtherRequest(t *testing.T) {
+	skipUnlessHeavy(t)
+	f := startFloodFixture(t)
+	f.requireIsolation(floodSpec{"overlapping range deletions", 500, func(ctx context.Context, tenant *client.Tenant, _ int) error {
+		_, err := tenant.DeleteRange(ctx, client.DeleteRangeQuery{Prefix: []byte("k")})
+		if errors.Is(err, client.ErrOverloaded) {
+			time.Sleep(100 * time.Millisecond)
+			return nil
+		}
+		return err
+	}}, f.connectFloodTarget(&floodTarget{}))
 }
