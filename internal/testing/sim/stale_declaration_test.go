@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/testing/knownissue"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -210,4 +211,40 @@ func TestRolledBackApproverAbortsNoRecordedDeclaration(t *testing.T) {
 		c.Sleep(30 * time.Second)
 		require.False(c, hasServed && named.id != namedID, "the named node was retired after it had served")
 	})
+}
+
+// The approver's disk has the reservation, but not the approval. Most schedules show the bug, so the seeds are judged together.
+func TestApproverRolledBackToItsReservationAbortsNoRecordedDeclaration(t *testing.T) {
+	t.Parallel()
+	retiredCount := 0
+	for seed := uint64(1); seed <= 8 && retiredCount == 0; seed++ {
+		result := RunScript(Config{Seed: seed, NodeCount: 6, RepairDelay: time.Hour}, func(c *Cluster) {
+			createTenantWithKey(c)
+			named, coordinator, approver := c.Nodes[0], c.Nodes[1], c.Nodes[5]
+			namedID := named.id
+			var image DiskImage
+			killForDeclaration(named)
+			c.Sleep(time.Second)
+			onInspection(c, isApproval, func() {
+				image = approver.CopyDisk()
+				onInspection(c, func(request *wire.InspectionRequest) bool { return len(request.LostNodeIds) > 0 }, func() { c.Partition(coordinator) })
+			})
+			startDeclaration(coordinator, named)
+			c.WaitUntil("the coordinator is cut off", func() bool { return c.observeNodeCall == nil })
+			approver.RestoreDisk(image, true)
+			approver.mayKeepID = true
+			c.Sleep(12 * time.Second)
+			approver.Start()
+			named.Start()
+			c.Sleep(40 * time.Second)
+			hasServed := named.id == namedID && len(inspectNode(c, named).LivePeerIds) > 0
+			c.HealNetwork()
+			c.Sleep(30 * time.Second)
+			if hasServed && named.id != namedID {
+				retiredCount++
+			}
+		})
+		require.NoError(t, result.Err, "seed %d", seed)
+	}
+	require.Zero(knownissue.ExpectFailure(t), retiredCount, "the named node was retired after it had served")
 }
