@@ -1,4 +1,4 @@
-# A drifting range stopped spreading
+# A drifting range can stop spreading (open)
 
 **Found** when the controller's new poll changed the simulator's schedules.
 
@@ -15,12 +15,12 @@ Simulated nodes use no CPU time, so only their slow syncs make them busy. By rea
   The shard at the range's front is then too hot to move whole, and needs about 5 s of samples before it can split at the test's low rate.
 - With [a forecast](../decisions/fleet-placement.md#designs-that-lost) as well, the worst seed had 68%. That design lost elsewhere.
 
-**The test was wrong in part.** It assumed that slow syncs make every node with writes busy. In two more traces the first nodes were on average at most half utilized during the pause, and `TestPlacementSettles` requires that such nodes copy nothing.
-Its nodes now report the CPU time of their writes, with the same workload, seeds and limit. The old conditions keep their limit on the mean.
+**An attempt that was undone.** The test is wrong in part. It assumed that slow syncs make every node with writes busy. In two more traces the first nodes were on average at most half utilized during the pause, and `TestPlacementSettles` requires that such nodes copy nothing.
+So a variant let its nodes report the CPU time of their writes.
 
 **The product's part.** A new shard needed 816 requests for the 48 samples of a split key.
 
-**Fix.** A replica samples a third of its first 192 requests, and of those after each split.
+The commit "Sample a new shard's keys sooner, so that a drifting range keeps spreading" made a replica sample a third of its first 192 requests, and of those after each split.
 
 | CPU time for each write | Samples | The first nodes' share in 20 seeds |
 | --- | --- | --- |
@@ -32,6 +32,6 @@ Its nodes now report the CPU time of their writes, with the same workload, seeds
 
 Rejected on paper: moving the range's front first only mirrors the imbalance. Counting nodes as busy at a rate at which they once were would cause copies after every stall.
 
-**Tests.** `TestDriftingRangeSpreadsWithinTenSeconds` and `TestDriftingRangeSpreadsFromNodesWithSlowWrites`.
+An independent model then ran 60 seeds of both forms. With CPU time, the misses of the limit fell from 3 to 0, but only from 7 ms for each write. In the original form they rose from 12 to 26, and the mean share from 49 to 63%. So both the sampling and the variant were reverted.
 
-**Cost.** One more comparison for each request, and 60 more samples for each split. Nodes that are not busy can still lead most of a range.
+**Test.** `TestDriftingRangeSpreadsWithinTenSeconds` requires the limit of the mean of 20 seeds. The limit for each seed is expected to fail.

@@ -12,14 +12,11 @@ const (
 	// SampleInterval is the number of requests for each key in the ring of maxSampleCount. It is prime, so it follows no batch size.
 	SampleInterval = 17
 	maxSampleCount = 256
-	// The first initialRequestCount requests of a replica, and those after a split, have a shorter interval, so that it can soon split again.
-	initialSampleInterval, initialRequestCount = 3, 3 * 64
 )
 
 // load counts the requests that a replica has taken as leader, for placement.
 type load struct {
-	// resetCount is requestCount at the last reset.
-	requestCount, resetCount atomic.Uint64
+	requestCount atomic.Uint64
 
 	mutex sync.Mutex
 	// samples is a ring whose oldest element is at nextIndex once it is full.
@@ -28,8 +25,7 @@ type load struct {
 }
 
 func (l *load) record(call *Call) {
-	count := l.requestCount.Add(1)
-	if count%SampleInterval != 0 && (count-l.resetCount.Load() > initialRequestCount || count%initialSampleInterval != 0) {
+	if l.requestCount.Add(1)%SampleInterval != 0 {
 		return
 	}
 	// safeguard: A2-load-split
@@ -47,7 +43,6 @@ func (l *load) reset() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.samples, l.nextIndex = nil, 0
-	l.resetCount.Store(l.requestCount.Load())
 }
 
 // RequestCount returns the number of requests that the replica has taken as leader. Any task may call it.

@@ -82,7 +82,6 @@ func (i *instance) run(disk, memory *fileSystem) {
 			i.network = &peerNetwork{instance: i, config: config}
 			return i.network
 		},
-		ReadCPUTime: i.readCPUTime,
 		OnStoreOpen: i.observeStore,
 		OpenArchive: i.openArchive,
 		Logger:      slog.New(logHandler{instance: i}),
@@ -105,14 +104,6 @@ func (i *instance) run(disk, memory *fileSystem) {
 	} else {
 		node.Kill()
 	}
-}
-
-// readCPUTime implements core.Config.ReadCPUTime.
-func (i *instance) readCPUTime() (processTime, busyTime time.Duration) {
-	if i.node.CPUTimePerWrite > 0 {
-		processTime = time.Duration(i.components.Store.Stats().WriteLatency.Count) * i.node.CPUTimePerWrite
-	}
-	return processTime, processTime
 }
 
 func (i *instance) drainAndStop() {

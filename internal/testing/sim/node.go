@@ -27,8 +27,6 @@ type Node struct {
 	FailsExchanges bool
 	// SyncDelay is added to each sync outside the engine.
 	SyncDelay time.Duration
-	// CPUTimePerWrite is what the node reports for each write that it has led. It delays nothing.
-	CPUTimePerWrite time.Duration
 
 	cluster *Cluster
 	index   int
