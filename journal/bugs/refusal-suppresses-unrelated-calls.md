@@ -11,6 +11,9 @@ Found by an independent model, in two forms.
 
 **Fix.** The default is reversed: only a refusal that is marked as shed, or as above a tenant's limit, suppresses anything. Transactions have suppressions of their own.
 
+**Regression.** A node reads a value before it learns that the response has no memory. Without a suppression, 2,400 of 30,000 gets of 100 KB a second succeeded instead of 6,400, as an independent model showed.
+A read that cannot even wait for memory is now marked as shed, which gave 6,700: `TestLargeReadThatCannotWaitForMemoryIsShed`. Scans of 1,000 keys at 10,000 a second still lost 12 to 16% in two pairs of runs, and 43% in a noisy third.
+
 **Rejected.** Queueing a transaction at the shard that has refused its prepare: the turns of that shard are earned by its answers, which the client does not see. Not waiting after a shed prepare: a short stall would fail transactions again.
 
 **Tests.** `TestShortageOfMemorySuppressesNoOtherRequest` and `TestShedTransactionSuppressesNoPutOfItsPrimaryShard`.

@@ -75,7 +75,10 @@ func (s *serverStream) enqueueResponse(batch *activeBatch, response *wire.Respon
 		if err == nil {
 			return false
 		}
-		s.outbox.addStatus(wire.ErrorResponse(err).WithID(response.Id))
+		// The read cannot even wait, and has already cost its execution, so the client must hold back.
+		refusal := wire.ErrorResponse(err).WithID(response.Id)
+		refusal.IsShed = true
+		s.outbox.addStatus(refusal)
 	case queued.memory == nil && s.outbox.unchargedBytes > s.limits.dropBytes:
 		s.outbox.addStatus(wire.Refusef(wire.Code_CODE_OUTCOME_UNKNOWN,
 			"the response was dropped: the stream has %d unsent bytes; the limit is %d", s.outbox.unchargedBytes, s.limits.dropBytes).WithID(response.Id))

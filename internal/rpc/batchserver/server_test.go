@@ -308,3 +308,15 @@ func TestBatchDecodingLimitsSteps(t *testing.T) {
 		}
 	}
 }
+
+func TestLargeReadThatCannotWaitForMemoryIsShed(t *testing.T) {
+	account := newSmallAccount()
+	pool, address := startPool(t, NewHandler(func(requests []*wire.Request, respond func(*wire.Response)) {
+		respond(&wire.Response{Id: requests[0].Id, Value: make([]byte, largeValueBytes)})
+	}, account, nil))
+	admissiontest.FillQueue(t, account.Streams)
+	admissiontest.FillShare(t, account.Small, admission.Owner{TenantID: 7, Class: admission.Overhead})
+	response, err := pool.Call(t.Context(), address, &wire.Request{Operation: wire.Operation_OPERATION_GET, TenantId: 7, Key: []byte("key")})
+	require.NoError(t, err)
+	require.True(t, response.IsShed, response)
+}
