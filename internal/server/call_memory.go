@@ -65,9 +65,9 @@ func (m *callMemory) reserveBase(byteCount int64) error {
 	return nil
 }
 
-// reserveGRPCRequest follows setTenant. It moves the call's small bytes from the owner that all calls without a tenant share.
-func (m *callMemory) reserveGRPCRequest(fieldCount int) error {
-	if m.mayChooseTenant {
+// reserveGRPCRequest precedes the decoding, which an excess call must not cost. It moves the call's small bytes from the owner that all calls without a tenant share.
+func (m *callMemory) reserveGRPCRequest(tenant string, fieldCount int) error {
+	if m.setTenant(tenant); m.mayChooseTenant {
 		m.small.Release()
 		m.small = m.account.Small.NewReservation(m.owner, m.connection)
 	}

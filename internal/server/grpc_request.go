@@ -87,20 +87,22 @@ func receiveRequest(ctx context.Context, config *Config, memory *callMemory, req
 		return convertToGRPCError(wire.Errorf(wire.Code_CODE_TOO_LARGE,
 			"the request has more than %d fields; the limit of a batch is %d", maxRequestFields, kvclient.MaxBatchLength))
 	}
+	_, isPublicAPI := request.(wire.Marshaler)
+	if isPublicAPI && stream == nil {
+		if err := memory.reserveGRPCRequest(findTenantName(data[:min(len(data), requestPrefixBytes)]), fieldCount); err != nil {
+			return convertToGRPCError(err)
+		}
+	}
 	if err := wire.DecodeMessage(data, request); err != nil {
 		return convertToGRPCError(wire.InvalidArgumentf("the request is not a valid protobuf message: %v", err))
 	}
-	if _, isPublicAPI := request.(wire.Marshaler); isPublicAPI {
+	if isPublicAPI {
 		if err := validateCall(ctx, request.(proto.Message)); err != nil {
 			return convertToGRPCError(err)
 		}
 		name, _ := findRequestTenant(request)
 		memory.trace.tenant = strings.Clone(name)
-		if memory.setTenant(memory.trace.tenant); stream == nil {
-			if err := memory.reserveGRPCRequest(fieldCount); err != nil {
-				return convertToGRPCError(err)
-			}
-		}
+		memory.setTenant(memory.trace.tenant)
 	}
 	return nil
 }
