@@ -42,4 +42,5 @@ So the node kept handing over to the other successor, however slow that became.
 **Cost.** None was measured. A slow node still gives everything to its one current successor while that stays fast. A peer that catches up only by Raft snapshots still counts.
 
 **Regression.** An independent model showed that a backlog which a commit needed waited for a grant behind the paced ones: a quarter of the tenants could not write for 18 s instead of 3. Nothing is paced now while such a shard waits: `TestPacedFetchesStartOnceANeededBacklogWaitsForTheirGrants`.
-It also showed puts of 405 ms for 80 s, while the other follower's network was slow. A degraded voter now ends the pacing too, and so does a write that has waited 250 ms for any reason: a case of `TestBusyLeaderPacesABacklogThatNoCommitNeeds`.
+It also showed puts of 405 ms for 80 s, while the other follower's network was slow. A degraded voter now ends the pacing too, and so does a write that has waited 50 ms and four round trips for any reason: a case of `TestBusyLeaderPacesABacklogThatNoCommitNeeds`.
+That bound is a cost. Beside a follower with 2 MB/s, puts took about 70 ms instead of 7 for the 20 s of a catch-up, and 180 ms with a first bound of 250 ms. A lower one would end the pacing on every busy fleet.

@@ -18,8 +18,8 @@ const (
 	minCatchUpRate, minPacedRequestRate = 4 << 20, 200
 	// maxFetchBurstBytes is the most credit that an empty queue keeps.
 	maxFetchBurstBytes = 1 << 20
-	// maxPacedCommitDelay is how long a write may wait for the other voters, whatever the cause, before its shard's fetches are not paced.
-	maxPacedCommitDelay = 250 * time.Millisecond
+	// A shard's fetches are not paced once a write has waited longer than both of these for the other voters, whatever the cause.
+	minAwaitedCommitDelay, awaitedRoundTrips = 50 * time.Millisecond, 4
 	// fetchPollInterval separates the checks of the waiting fetches.
 	fetchPollInterval = 10 * time.Millisecond
 )
