@@ -17,3 +17,5 @@ The cancellation alone passed the simulator, but real processes still sent 270 M
 **Cost.** The cancellation belongs to cluster version 5. After a sender's crash, its successor starts up to 10 s later. If only the calls of a live sender to the receiver fail, it starts up to 160 s later.
 
 **A limit.** With `--repair-delay 3s`, 4 of 12 runs still sent 270 MiB, and none of 3 with 30 s. In the one that was traced, the receiver's reports took over 5 s to reach the new controller, which removed its learner as that of a dead node.
+
+**Regression.** An independent model showed that a sender whose read hangs cancels nothing, so the next leader's repair waited for over 70 s. An idle transfer of a degraded sender no longer defers another, and the repair took 13 s: `TestIdleTransferOfADegradedSenderDefersNoOther`.

@@ -97,3 +97,4 @@ These were neither reproduced nor refuted, and have no marked test.
 | A million keys that expire at once stalled other tenants for 1 s | It ended, in one run, with the limit of 5,000 expiries a second. Its cause is unknown |
 | A node's start displaces another briefly if its first registration arrives during the commit of a repeated join | By reading only |
 | A copy of an approver's disk from between its reservation and its approval aborts a recorded declaration | [By reading only](../bugs/unverified-approver-keeps-a-declaration-pending.md). The coordinator must be cut off at that moment too |
+| With `--repair-delay 3s`, a change of leader on a slow link still repeated a copy in 5 of 15 runs | In the one traced run, the new controller removed the learner, apparently as dead. With 30 s, none of four runs did |

@@ -43,10 +43,11 @@ type storeFixture struct {
 	bootMemoryFault errorfs.Toggle
 
 	// mutex is held by the test except in runUnlocked, and guards the remaining fields.
-	mutex        sync.Mutex
-	failure      error
-	sentControls []*wire.ReplicaMessage
-	checkpoint   *wire.Checkpoint
+	mutex            sync.Mutex
+	failure          error
+	sentControls     []*wire.ReplicaMessage
+	checkpoint       *wire.Checkpoint
+	arePeersDegraded bool
 	// interceptCheckpoint, if not nil, precedes each request to the catalog. next is nil for a read.
 	interceptCheckpoint func(next *wire.Checkpoint) error
 }
@@ -123,7 +124,7 @@ func (f *storeFixture) runUnlocked(function func()) {
 func (f *storeFixture) advanceTime() {
 	for range 2 * exclusionDelay / lease.HeartbeatInterval {
 		for node, runs := range f.livePeers {
-			body, err := (&wire.Heartbeat{Runs: runs}).MarshalVT()
+			body, err := (&wire.Heartbeat{Runs: runs, IsDegraded: f.arePeersDegraded}).MarshalVT()
 			require.NoError(f, err)
 			require.NoError(f, f.store.heartbeats.receiveHeartbeat(node, lease.Origin{Boot: runs.GetBoot()}, body, f.Read()))
 		}

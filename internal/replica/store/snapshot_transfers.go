@@ -178,6 +178,10 @@ func (r *snapshotReceiver) deferToRunningTransfer(sender snapshotOrigin, header 
 // gets as long as t has run, up to transferIdleTimeout, unless the commits of the shard wait for the replacement with header.
 func (r *snapshotReceiver) mayContinue(t *transfer, header *wire.SnapshotHeader) bool {
 	peer := r.store.peers.GetView().GetPeer(t.sender.node)
+	// A sender whose read hangs cancels nothing, but is degraded.
+	if now := r.store.ReadMonotonic(); peer.IsDegraded && !t.isBusy && now-t.usedAt > r.partTimeout.getDuration(transferIdleTimeout, now) {
+		return false
+	}
 	isBrieflySilent := r.store.ReadMonotonic()-peer.HeartbeatAt < min(peer.HeartbeatAt-t.startedAt, transferIdleTimeout)
 	return peer.Boot == t.sender.boot && (peer.IsAlive() || (isBrieflySilent && !header.IsNeededForQuorum))
 }

@@ -159,3 +159,22 @@ func TestIdleTransferDoesNotDelayTheCatchUpForItsWholeWindow(t *testing.T) {
 		require.False(f, f.store.receiver.isReceivingVoter())
 	})
 }
+
+func TestIdleTransferOfADegradedSenderDefersNoOther(t *testing.T) {
+	for _, isDegraded := range []bool{false, true} {
+		runWithStore(t, func(f *storeFixture) {
+			f.arePeersDegraded = isDegraded
+			parts, boot := f.exportLargeShard(), f.livePeers[2].GetBoot()
+			for _, part := range parts[:5] {
+				f.runUnlocked(func() { require.NoError(f, f.store.receiver.receivePart(2, boot, part)) })
+				f.store.receiver.makeAnswer(part.TransferId)
+			}
+			isDeferred := func() bool { return f.store.receiver.deferToRunningTransfer(snapshotOrigin{node: 3}, parts[0].Header) }
+			require.True(f, isDeferred())
+			for end := f.Read().Monotonic + transferIdleTimeout; f.Read().Monotonic <= end; {
+				f.advanceTime()
+			}
+			require.Equal(f, !isDegraded, isDeferred())
+		})
+	}
+}
