@@ -192,6 +192,7 @@
 - [Style review of the changes since 11d02b0](reviews/style-review.md)
 - [A trial of the sweep by scan, of small values in the log, and of full volumes](reviews/sweep-tester.md)
 - [Testers of `4d6a9338`, and of the first fixes of cluster version 5](reviews/testers-of-the-first-fixes-of-version-5.md)
+- [Testers of the later fixes of cluster version 5](reviews/testers-of-the-later-fixes-of-version-5.md)
 - [Testers of the speed changes of cluster version 5](reviews/testers-of-the-speed-changes-of-version-5.md)
 - [A tester's check of transactions](reviews/transactions-tester.md)
 - [A trial of the changes since `b6f5f55`](reviews/trial-of-cluster-version-4.md)
@@ -301,7 +302,7 @@
 - [A drifting clock kept stamping up to twice the bound](bugs/drift-in-a-tie-doubles-the-bound.md)
 - [A drift without a quorum counts as a step (open)](bugs/drift-without-a-quorum-counts-as-a-step.md)
 - [Two clocks within the bound stopped each other for 64 s](bugs/drifted-times-dispute-right-clocks.md)
-- [A drifting range stopped spreading](bugs/drifting-range-stops-spreading.md)
+- [A drifting range can stop spreading (open)](bugs/drifting-range-stops-spreading.md)
 - [An earlier cursor omitted a delete](bugs/earlier-cursor-omits-a-delete.md)
 - [One rate-limited tenant failed every incremental backup](bugs/empty-pages-under-rate-limit.md)
 - [Empty requests took 200 times their size](bugs/empty-requests.md)

@@ -36,3 +36,24 @@ The host was contended. In the quietest pair, the last, the two builds are equal
 | Latency of two shards over that of a put | 2.19, 2.14, 2.10 | 2.16, 2.22, 2.14 |
 | Debits of one balance, a second | 16,547, 16,936, 18,623 | 16,574, 16,904, 17,697 |
 | The same across shards | 1,909, 1,927, 1,814 | 2,004, 1,833, 1,865 |
+
+## After the later fixes
+
+`parcel` at 12,000 a second for each core, at `19d3b066`. Both builds met the limits in three runs of three.
+
+| | `4d6a9338` | With the fixes |
+| --- | --- | --- |
+| CPU for each operation, µs | 52.4, 57.6, 56.3 | 53.3, 54.6, 55.2 |
+| Current read p99, ms | 8.5, 7.6, 8.6 | 7.7, 7.4, 8.6 |
+| Write p99, ms | 12.5, 12.3, 15.0 | 12.5, 12.3, 17.4 |
+| Wait, with the next benchmark, s | 0.9, 3.0, 6.1 | 1.0, 3.2, 1.2 |
+
+`kv` directly after each of those runs gave 367, 372 and 327 thousand a second against 310, a missed write limit, and 393. So it was repeated alone, ten times each, at `d1e270ef`.
+
+| | `4d6a9338` | With the fixes |
+| --- | --- | --- |
+| Thousands a second: median; range | 284; 248 to 383 | 272; 233 to 342 |
+| Runs that missed the write limit of 20 ms | 0 | 2, both with 20.2 |
+| Wait, s | 0.4 to 5.2 | 0.3 to 2.8 |
+
+The median is 4% lower, which is well inside the range, and the newer build was slower in seven of ten pairs. A small loss is therefore likelier than not. [Reads now go first](../decisions/reads-before-writes.md), which was not isolated as the cause.
