@@ -83,3 +83,10 @@ These passed, on a machine with a load average of 20 to 90:
 
 The check of `T6-half-of-the-weight` ran its whole test twice, with four cases of 600 nodes, for 400 s of CPU time. In one of four CI runs the second pass got too little of a core, and exceeded its 10 minutes.
 It now runs only the case of six nodes in one zone, which fails with the same message without the safeguard. The test stage still runs every case. A safeguard's test also gets the 30 minutes of other tests.
+
+## Two tests at cluster version 5
+
+| Test | Failure | Change |
+| --- | --- | --- |
+| `TestResumedNodeDelaysTheRequestsInItsSockets` | The node's log showed that it had read the request before `SIGSTOP` took effect | The test waits until the process has stopped |
+| `TestATimedOutRequestIsLogged` | Once, under the race detector, no line had its ID with the code `unavailable`. The peers were killed 100 ms after they began to serve, and two more codes give 503. That cause is inferred: 24 later runs all had `unavailable` | The line must have the code of the response, which the test now logs |
