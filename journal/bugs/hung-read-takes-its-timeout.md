@@ -11,6 +11,10 @@ The stall ends the client streams, and now the node's calls to itself too.
 **The first fix failed.** It counted the read as a sync of that age, which reuses the rules for hung syncs. Those assume that the node acknowledges nothing, and an independent model showed three outages with a file system that hangs one read.
 The silent node did not return when another one stopped. With that repaired, it stayed silent beside a cut link or a skewed clock. And its growing latency postponed each repeated election forever. A degraded node still votes, grants and acknowledges.
 
+Another independent model then showed that a degraded node still took follower reads, which stalled a backup. It refuses them now: `TestNodeWithAHungReadRefusesFollowerReads`.
+
+**Open.** A degraded leader hands over only to a successor with a fast disk. `TestLeaderWithAHungReadTransfersBesideSlowDisks` is expected to fail. A condition of its own for a hung read was not built.
+
 **Options.** Timing whole gets or scans would make a node count as stalled when its disk is only busy.
 
 **Measured,** with the first fix. In three real processes whose build blocked the leader's reads of files, a get through another node succeeded after 3.0 s. One through the hung node failed after 5.0 s, and with the abort of local calls succeeded after 2.9 s.

@@ -14,6 +14,9 @@ Found by an independent model, in two forms.
 **Regression.** A node reads a value before it learns that the response has no memory. Without a suppression, 2,400 of 30,000 gets of 100 KB a second succeeded instead of 6,400, as an independent model showed.
 A read that cannot even wait for memory is now marked as shed, which gave 6,700: `TestLargeReadThatCannotWaitForMemoryIsShed`. Scans of 1,000 keys at 10,000 a second still lost 12 to 16% in two pairs of runs, and 43% in a noisy third.
 
+**Open.** That mark brings the first bug back for gets, at a higher load: beside 3,000 gets of 1 MB a second, 141 and 189 of 300 small ones were refused, and beside 1,200 none. `TestShedLargeGetSuppressesNoGetOfAnotherKey` is expected to fail.
+A client does not know a get's size in advance. A suppression for each refused key would tell them apart for a hot key only, and was not built.
+
 **Rejected.** Queueing a transaction at the shard that has refused its prepare: the turns of that shard are earned by its answers, which the client does not see. Not waiting after a shed prepare: a short stall would fail transactions again.
 
 **Tests.** `TestShortageOfMemorySuppressesNoOtherRequest` and `TestShedTransactionSuppressesNoPutOfItsPrimaryShard`.

@@ -1,8 +1,8 @@
 package diagnosis_test
 
 import (
-	"encoding/json"
 	"context"
+	"encoding/json"
 	"net/http"
 	"slices"
 	"strings"

@@ -135,7 +135,7 @@ func (n *testNode) sendHeartbeat(to *testNode) {
 		return
 	}
 	runs, heartbeat := n.table.GetView().Runs, n.table.MakeHeartbeat(to.id, n.readClock())
-	heartbeat.IsOverloaded = n.conditions.IsOverloaded
+	heartbeat.IsOverloaded, heartbeat.SyncLatency = n.conditions.IsOverloaded, int64(n.conditions.SyncLatency)
 	origin := lease.Origin{Boot: runs.GetBoot(), Sequence: runs.MakeFirstSync(n.id).Sequence, Runs: heartbeat.Runs}
 	switch _, admission := to.table.Admit(n.id, origin, to.readClock()); admission {
 	case lease.Admitted:

@@ -51,3 +51,12 @@ func (s *Store) GetLatestStall() (startedAt time.Duration) {
 func (s *Store) isWorkerStalled(request *wire.Request, now hlc.Reading) bool {
 	return s.findWorker(keyspace.ShardID(request.ShardId)).isStalled(now)
 }
+
+// avoidsFollowerRead reports whether a hung read makes this node leave request to the shard's other replicas.
+func (s *Store) avoidsFollowerRead(request *wire.Request) bool {
+	if !request.AllowFollower || s.readMonitor.hungAt.Load() == 0 {
+		return false
+	}
+	replica := s.registry.get(keyspace.ShardID(request.ShardId))
+	return replica != nil && !replica.Status().IsLeader
+}

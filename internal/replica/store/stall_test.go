@@ -14,6 +14,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/replica/lease"
+	"github.com/driftproof/driftproof/internal/replica/shard"
 	"github.com/driftproof/driftproof/internal/storage/mvcc"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -101,5 +102,24 @@ func TestSlowReadsAreNoStall(t *testing.T) {
 			require.Zero(f, f.store.GetLatestStall())
 		}
 		require.Greater(f, f.Read().Monotonic-startedAt, 3*workerStallTimeout)
+	})
+}
+
+func TestNodeWithAHungReadRefusesFollowerReads(t *testing.T) {
+	var isResumed atomic.Bool
+	waitForDisk := func() {
+		for !isResumed.Load() {
+			time.Sleep(tickInterval)
+		}
+	}
+	runWithDelayedGets(t, 1, waitForDisk, func(f *storeFixture, _ *atomic.Bool) {
+		defer isResumed.Store(true)
+		for deadline := f.Read().Monotonic + 3*workerStallTimeout; f.Read().Monotonic < deadline; {
+			f.advanceTime()
+		}
+		require.NotZero(f, f.store.GetLatestStall())
+		request := &wire.Request{Operation: wire.Operation_OPERATION_GET, ShardId: testShard, TenantId: 1, Key: []byte("key"), At: 1, AllowFollower: true}
+		isStarted, _ := f.store.admitCall(&shard.Call{Request: request, Deadline: f.Read().Monotonic + time.Minute}, f.Read(), func(*wire.Response) {})
+		require.False(f, isStarted, "the node accepts a read that another replica could serve")
 	})
 }

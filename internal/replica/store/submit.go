@@ -63,6 +63,9 @@ func (s *Store) admitCall(call *shard.Call, reading hlc.Reading, respond func(*w
 	if s.isWorkerStalled(request, reading) { // Unlike CODE_OVERLOADED, this sends the caller to another replica.
 		return false, wire.Refusef(wire.Code_CODE_UNAVAILABLE, "the node's worker for shard %d has stalled for over %v", request.ShardId, workerStallTimeout)
 	}
+	if s.avoidsFollowerRead(request) {
+		return false, wire.Refusef(wire.Code_CODE_UNAVAILABLE, "a read of a file has hung on node %d, which does not lead shard %d", s.config.Node, request.ShardId)
+	}
 	if request.MayWait() {
 		refusal = s.admitWaitingPoll(call, reading.Monotonic, respond)
 		return refusal == nil, refusal
