@@ -57,3 +57,16 @@ The host was contended. In the quietest pair, the last, the two builds are equal
 | Wait, s | 0.4 to 5.2 | 0.3 to 2.8 |
 
 The median is 4% lower, which is well inside the range, and the newer build was slower in seven of ten pairs. A small loss is therefore likelier than not. [Reads now go first](../decisions/reads-before-writes.md), which was not isolated as the cause.
+
+**`overload` has become worse.** These runs are of `23729fa3`.
+
+| | `4d6a9338` | With the fixes |
+| --- | --- | --- |
+| The peak, thousands a second | 130, 252, 179 | 243, 226, 227 |
+| Served at three times that peak | 111, 155, 130 | 56, 117, 87 |
+| In percent of the peak | 86, 62, 72 | 23, 52, 38 |
+| Seconds until the latency is normal | 0.4, 3.4, 7.0 | 5.4, 3.8, 3.8 |
+| Wait, s | 135, 17, 14 | 16, 1.9, 2.5 |
+
+The offered rate follows the peak, so it was higher for the newer build in two pairs. About 2.4 million calls failed in each of its runs without being refused. In one more run on a shared machine, which served 62%, those were arrivals that the generator dropped because 120,000 calls were waiting.
+The likely cause is the [wait of shed calls](../decisions/waiting-after-a-refusal.md), which had not been measured with this benchmark. It was not isolated.

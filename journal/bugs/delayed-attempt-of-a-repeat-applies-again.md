@@ -1,0 +1,19 @@
+# A delayed attempt of an answered repeat applies again (open)
+
+Found by an independent model, as the only violation in a recorded history, and then in 3 of 3 runs of a script. A node of `4d6a9338` has it too.
+
+**Symptom.** With a retention of 5 s, a Go caller deleted a key with an idempotency key, and repeated that call 3 s later. A proxy held the repeat's first attempt, and its retry returned the first result. A put was confirmed. Once the first result had left the retention, the held attempt arrived and deleted the put.
+The delay must exceed what remains of the retention at the repeat. At the default of 15 minutes, that takes a very late repeat or a very long delay.
+
+**Cause.** The second call has its own first attempt, which is above the first result. The shard accepts its attempts until the watermark passes that, but forgets the result earlier. An answered repeat records nothing.
+
+**Options, none built yet.**
+
+| Option | Assessment |
+| --- | --- |
+| A repeat whose first attempt is above the result stores a marker under the hash of its ID and first attempt, at a new timestamp. A keyed write without a live result looks for its marker, and is refused | It seems complete, since the marker outlasts the first attempt. It costs each keyed write one more seek, and makes such a repeat an entry. It needs `model/late_attempt.pml` first, and covers puts, batches and transactions separately |
+| Keep retry records for twice the retention | It doubles their space, and a tenant's retention can change |
+| Refuse every first attempt up to the repeat's once the result is gone | It refuses unrelated writes in progress |
+| Report `outcome_unknown` for a repeat with an unresolved attempt | The answer would be true, but the write would still apply |
+
+**Test.** `TestDelayedAttemptOfAnAnsweredRepeatIsNotApplied` is expected to fail.
