@@ -283,7 +283,7 @@
 - [A decommission waited for a slow learner beside a healthy target](bugs/decommission-waits-for-a-slow-learner.md)
 - [A deeper level 0 kept a full disk from being freed](bugs/deep-level-0-keeps-a-disk-full.md)
 - [One stalled upload deferred its tenant's fast batches for minutes](bugs/deferral-renews-itself.md)
-- [A delayed attempt of an answered repeat applies again (open)](bugs/delayed-attempt-of-a-repeat-applies-again.md)
+- [A delayed attempt of an answered repeat applied again](bugs/delayed-attempt-of-a-repeat-applies-again.md)
 - [A delayed `drain` undid a later `undrain`](bugs/delayed-node-mode.md)
 - [A delayed registration displaced a rejoined node](bugs/delayed-registration.md)
 - [Beside another tenant's outage, a deleted tenant was restored without its last writes](bugs/deleted-tenant-beside-an-outage.md)

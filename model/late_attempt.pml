@@ -2,6 +2,7 @@
  * One write of the Python or Node.js client (clients/python/driftproof/_first_attempt.py), and the shard's checks
  * (findEarlierOutcome in internal/replica/shard/write.go). Each sent attempt can arrive at any time, and repeatedly.
  * The shard's time and its watermark jump arbitrarily, and the watermark removes the result. The write must apply at most once.
+ * A later call may repeat it with a first attempt of its own. Once that call has got the first result, none of its attempts may apply.
  */
 
 #define LAST_TIME 6
@@ -10,6 +11,7 @@
 #define RENEW_AFTER_UNKNOWN_OUTCOME 1
 #define ACCEPT_ZERO                 2
 #define NO_FIRST_ATTEMPT            3
+#define NO_REPEAT_MARKER            4
 #ifndef MUTANT
 #define MUTANT 0
 #endif
@@ -19,6 +21,8 @@ byte highWater, watermark, appliedAt, firstAttempt;
 /* isSent is indexed by the first attempt that an attempt names. */
 bool isSent[LAST_TIME + 1];
 bool isStale, mayBeApplied;
+/* The later call has the first attempt repeatedAt. markedAt is the timestamp of its marker. */
+byte repeatedAt, markedAt;
 
 inline evaluateAttempt(named) {
 	isStale = false;
@@ -49,6 +53,19 @@ end:
 		fi;
 		named = 0
 	}
+	od
+}
+
+active proctype runRepeat() {
+end:
+	do
+	:: d_step {
+		repeatedAt == 0 && appliedAt > watermark && highWater < LAST_TIME ->
+		repeatedAt = highWater;
+		highWater++;
+		markedAt = (IS_MUTANT(NO_REPEAT_MARKER) -> 0 : highWater)
+	}
+	:: d_step { repeatedAt != 0 -> assert(appliedAt > watermark || repeatedAt < watermark || markedAt > watermark) }
 	od
 }
 

@@ -1,4 +1,4 @@
-# A delayed attempt of an answered repeat applies again (open)
+# A delayed attempt of an answered repeat applied again
 
 Found by an independent model, as the only violation in a recorded history, and then in 3 of 3 runs of a script. A node of `4d6a9338` has it too.
 
@@ -7,13 +7,15 @@ The delay must exceed what remains of the retention at the repeat. At the defaul
 
 **Cause.** The second call has its own first attempt, which is above the first result. The shard accepts its attempts until the watermark passes that, but forgets the result earlier. An answered repeat records nothing.
 
-**Options, none built yet.**
+**Fix.** The first of these options. The others were not built.
 
 | Option | Assessment |
 | --- | --- |
-| A repeat whose first attempt is above the result stores a marker under the hash of its ID and first attempt, at a new timestamp. A keyed write without a live result looks for its marker, and is refused | It seems complete, since the marker outlasts the first attempt. It costs each keyed write one more seek, and makes such a repeat an entry. It needs `model/late_attempt.pml` first, and covers puts, batches and transactions separately |
+| A repeat whose first attempt is above the result stores a marker under the hash of its ID and first attempt, at a new timestamp. A keyed write without a live result looks for its marker, and is refused | The marker outlasts the first attempt, which `model/late_attempt.pml` checks with the mutant `NO_REPEAT_MARKER`. It has the form of a failed attempt's record, so the previous release stores it too |
 | Keep retry records for twice the retention | It doubles their space, and a tenant's retention can change |
 | Refuse every first attempt up to the repeat's once the result is gone | It refuses unrelated writes in progress |
 | Report `outcome_unknown` for a repeat with an unresolved attempt | The answer would be true, but the write would still apply |
 
-**Test.** `TestDelayedAttemptOfAnAnsweredRepeatIsNotApplied` is expected to fail.
+**Tests.** `TestDelayedAttemptOfAnAnsweredRepeatIsNotApplied` and `TestLateAttemptOfAnAnsweredTransactionIsRefused`.
+
+**Cost.** One more seek for each keyed write or retry, which was not timed, and a retry record for each such repeat. A repeat must get its result without space for deletes, and at twice the quota of stored bytes. It leaves no marker there, so `TestLateAttemptOfARepeatOnAFullDiskIsRefused` is expected to fail. A leader of the previous release neither writes nor reads markers.

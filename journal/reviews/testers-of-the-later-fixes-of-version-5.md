@@ -11,7 +11,7 @@ Each tester was an independent model with one narrow part, for 25 to 55 minutes,
 | Fixes | Tokens, quotas, handshakes and the full catalog | Six: five regressions and a gap | 15,000 checks of tokens across checkpoints; 14,000 refusals of a full tenant |
 | Fixes | Hung reads, Raft snapshots and pacing | Six regressions | 442,525 writes with full disks, power losses and 68 hung reads |
 | The fixes of those | Also the throughput under overload | Four: three regressions or remainders, and an older outage. One is only reduced | 31 swaps of volumes; restores beside the released build |
-| The last fixes | Also a recorded history | Four: an older [loss](../bugs/delayed-attempt-of-a-repeat-applies-again.md) and three regressions, of which one is fixed | That history had no other violation |
+| The last fixes | Also a recorded history | Four: an older [loss](../bugs/delayed-attempt-of-a-repeat-applies-again.md) that is fixed except on full disks, and three regressions, of which one is fixed | That history had no other violation |
 
 None of the fixes' regressions lost a write or gave a wrong read. Most came from a fix that added a mechanism for a minor known issue: the hung read's silence, the queue of an owner's handshakes, the pacing of backlogs and the catalog's floor.
 The reviewer of the changed tests found three more bugs in the simulator, of which one is open.

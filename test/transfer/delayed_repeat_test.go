@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/client"
-	"github.com/driftproof/driftproof/internal/testing/knownissue"
 	"github.com/driftproof/driftproof/internal/tools/localcluster"
 )
 
@@ -77,5 +76,5 @@ func TestDelayedAttemptOfAnAnsweredRepeatIsNotApplied(t *testing.T) {
 	f.put(tenant, key, "confirmed")
 	f.waitForWatermark(tenant, first)
 	(<-deliveries)()
-	require.Equal(knownissue.ExpectFailure(t), "confirmed", f.readTenant(tenant)[key])
+	require.Equal(t, "confirmed", f.readTenant(tenant)[key])
 }

@@ -3,6 +3,7 @@ package shard
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"encoding/binary"
 
 	"github.com/cespare/xxhash/v2"
@@ -47,6 +48,32 @@ func (e *evaluator) answerDuplicate(call *Call) (*wire.Response, error) {
 	return response, nil
 }
 
+// makeMarkerID identifies the attempts of one call, among the calls that share a request ID. It is stored, so it must not change.
+func makeMarkerID(request *wire.Request) (id keyspace.RequestID) {
+	sum := sha256.Sum256(binary.BigEndian.AppendUint64(bytes.Clone(request.RequestId), request.FirstAttempt))
+	return keyspace.RequestID(sum[:len(id)])
+}
+
+// markAnsweredRepeat follows a duplicate whose result, at resultAt, may precede its first attempt. The watermark then
+// passes the result while the call's other attempts are still accepted, so a marker at timestamp outlasts them (T11).
+func (r *Replica) markAnsweredRepeat(call *Call, p *proposal, resultAt uint64, timestamp hlc.Timestamp) {
+	request := call.Request
+	if resultAt <= request.FirstAttempt && r.checkDeletionSpace() == wire.Code_CODE_OK && !call.IsOverfull {
+		id := makeMarkerID(request)
+		r.leader.addWrite(p, newRetryWrite(call.tenant(), request.Key, id[:], timestamp, wire.MutationKind_MUTATION_KIND_REJECTED, 0))
+	}
+}
+
+// hasMarker reports whether another attempt of call has been answered with an earlier call's result.
+func (e *evaluator) hasMarker(call *Call) (bool, error) {
+	request := call.Request
+	if request.IsFirstAttempt || request.Operation == wire.Operation_OPERATION_BULK_WRITE {
+		return false, nil
+	}
+	_, isFound, err := e.findRecord(call.tenant(), request.Key, makeMarkerID(request), hlc.Max)
+	return isFound, err
+}
+
 // findEarlierAttempt looks for the result of another write to key with call's request ID.
 func (e *evaluator) findEarlierAttempt(call *Call, key []byte) (mvcc.RetryRecord, bool, error) {
 	request := call.Request
@@ -55,16 +82,21 @@ func (e *evaluator) findEarlierAttempt(call *Call, key []byte) (mvcc.RetryRecord
 	if request.IsFirstAttempt && hlc.Timestamp(request.FirstAttempt) >= e.retryHighWater {
 		return mvcc.RetryRecord{}, false, nil
 	}
-	for write := range e.pending.visitWrites(call.tenant(), key) {
-		if bytes.Equal(write.mutation.RequestId, request.RequestId) {
-			return makeRetryRecord(&write.mutation), true, nil
-		}
-	}
 	searchedAbove := hlc.Timestamp(request.FirstAttempt)
 	if request.HasIdempotencyKey { // Its caller's first attempt can be as old as the retention.
 		searchedAbove = hlc.Max
 	}
-	return e.host.Reader().FindRequest(call.tenant(), key, keyspace.RequestID(request.RequestId), searchedAbove)
+	return e.findRecord(call.tenant(), key, keyspace.RequestID(request.RequestId), searchedAbove)
+}
+
+// findRecord is Reader.FindRequest with the pending writes.
+func (e *evaluator) findRecord(tenant keyspace.TenantID, key []byte, id keyspace.RequestID, searchedAbove hlc.Timestamp) (mvcc.RetryRecord, bool, error) {
+	for write := range e.pending.visitWrites(tenant, key) {
+		if bytes.Equal(write.mutation.RequestId, id[:]) {
+			return makeRetryRecord(&write.mutation), true, nil
+		}
+	}
+	return e.host.Reader().FindRequest(tenant, key, id, searchedAbove)
 }
 
 func makeRetryRecord(mutation *wire.Mutation) mvcc.RetryRecord {

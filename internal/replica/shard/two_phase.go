@@ -111,7 +111,7 @@ func (r *Replica) evaluateAdmission(call *Call, p *proposal) {
 func (r *Replica) evaluateDecision(call *Call, p *proposal, timestamp hlc.Timestamp) error {
 	l, request, attempt := r.leader, call.Request, call.Request.Attempt
 	isRunning := l.attempts.remove(string(attempt.Id))
-	response, err := r.findEarlierOutcome(call, timestamp)
+	response, err := r.findEarlierOutcome(call, p, timestamp)
 	var commit uint64
 	switch {
 	case err != nil:

@@ -175,9 +175,13 @@ func (r *Replica) evaluateDescriptorChange(call *Call, p *proposal) {
 }
 
 // findEarlierOutcome checks duplicates, then fences (T12). It returns nil if neither decides call.
-func (r *Replica) findEarlierOutcome(call *Call, timestamp hlc.Timestamp) (*wire.Response, error) {
+func (r *Replica) findEarlierOutcome(call *Call, p *proposal, timestamp hlc.Timestamp) (*wire.Response, error) {
 	l, request := r.leader, call.Request
 	duplicate, err := l.evaluator.answerDuplicate(call)
+	isMarked := false
+	if err == nil && duplicate == nil {
+		isMarked, err = l.evaluator.hasMarker(call)
+	}
 	fence := l.evaluator.findFence(call.tenant())
 	switch {
 	case err != nil:
@@ -186,8 +190,11 @@ func (r *Replica) findEarlierOutcome(call *Call, timestamp hlc.Timestamp) (*wire
 	case fence != nil && request.ChecksFenceFirst:
 		return describeFence(fence), nil
 	case duplicate != nil:
+		if fence == nil {
+			r.markAnsweredRepeat(call, p, duplicate.Timestamp, timestamp)
+		}
 		return duplicate, nil
-	case request.FirstAttempt < r.state.Watermark || request.HasZeroFirstAttempt():
+	case request.FirstAttempt < r.state.Watermark || request.HasZeroFirstAttempt() || isMarked:
 		return &wire.Response{Code: wire.Code_CODE_STALE_ATTEMPT, Timestamp: uint64(timestamp)}, nil
 		// safeguard: tenant-fence
 	case fence != nil:
@@ -199,7 +206,7 @@ func (r *Replica) findEarlierOutcome(call *Call, timestamp hlc.Timestamp) (*wire
 // evaluateWrite checks the condition after findEarlierOutcome (T12).
 func (r *Replica) evaluateWrite(call *Call, p *proposal, timestamp hlc.Timestamp, spaceCode wire.Code) error {
 	request := call.Request
-	switch outcome, err := r.findEarlierOutcome(call, timestamp); {
+	switch outcome, err := r.findEarlierOutcome(call, p, timestamp); {
 	case err != nil:
 		return err
 	case outcome.GetCode() == wire.Code_CODE_STALE_ATTEMPT:
