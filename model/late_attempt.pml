@@ -2,7 +2,7 @@
  * One write of the Python or Node.js client (clients/python/driftproof/_first_attempt.py), and the shard's checks
  * (findEarlierOutcome in internal/replica/shard/write.go). Each sent attempt can arrive at any time, and repeatedly.
  * The shard's time and its watermark jump arbitrarily, and the watermark removes the result. The write must apply at most once.
- * A later call may repeat it with a first attempt of its own. Once that call has got the first result, none of its attempts may apply.
+ * Later calls may repeat it, each with a first attempt of its own. Once one has got the first result, no attempt of it or of an earlier one may apply.
  */
 
 #define LAST_TIME 6
@@ -21,7 +21,7 @@ byte highWater, watermark, appliedAt, firstAttempt;
 /* isSent is indexed by the first attempt that an attempt names. */
 bool isSent[LAST_TIME + 1];
 bool isStale, mayBeApplied;
-/* The later call has the first attempt repeatedAt. markedAt is the timestamp of its marker. */
+/* The last call that was answered has the first attempt repeatedAt. markedAt is the timestamp of its marker. */
 byte repeatedAt, markedAt;
 
 inline evaluateAttempt(named) {
@@ -57,15 +57,21 @@ end:
 }
 
 active proctype runRepeat() {
+	byte named;
 end:
 	do
 	:: d_step {
-		repeatedAt == 0 && appliedAt > watermark && highWater < LAST_TIME ->
+		appliedAt > watermark && highWater < LAST_TIME ->
 		repeatedAt = highWater;
 		highWater++;
 		markedAt = (IS_MUTANT(NO_REPEAT_MARKER) -> 0 : highWater)
 	}
-	:: d_step { repeatedAt != 0 -> assert(appliedAt > watermark || repeatedAt < watermark || markedAt > watermark) }
+	:: atomic {
+		repeatedAt != 0 ->
+		select(named : 0 .. repeatedAt);
+		assert(appliedAt > watermark || named < watermark || (markedAt > watermark && named < markedAt));
+		named = 0
+	}
 	od
 }
 

@@ -11,11 +11,13 @@ The delay must exceed what remains of the retention at the repeat. At the defaul
 
 | Option | Assessment |
 | --- | --- |
-| A repeat whose first attempt is above the result stores a marker under the hash of its ID and first attempt, at a new timestamp. A keyed write without a live result looks for its marker, and is refused | The marker outlasts the first attempt, which `model/late_attempt.pml` checks with the mutant `NO_REPEAT_MARKER`. It has the form of a failed attempt's record, so the previous release stores it too |
+| A repeat whose first attempt is above the result stores a marker under the hash of its ID, at a new timestamp. A keyed write without a live result is refused if its first attempt is below that marker | The marker outlasts the first attempt, which `model/late_attempt.pml` checks with the mutant `NO_REPEAT_MARKER`. It has the form of a failed attempt's record, so the previous release stores it too |
 | Keep retry records for twice the retention | It doubles their space, and a tenant's retention can change |
 | Refuse every first attempt up to the repeat's once the result is gone | It refuses unrelated writes in progress |
 | Report `outcome_unknown` for a repeat with an unresolved attempt | The answer would be true, but the write would still apply |
 
-**Tests.** `TestDelayedAttemptOfAnAnsweredRepeatIsNotApplied` and `TestLateAttemptOfAnAnsweredTransactionIsRefused`.
+At first the hash covered the first attempt too. A second independent model showed that a repeat with an unknown outcome then still applied after a later one had been answered. No tester has tried the present form.
+
+**Tests.** `TestLateAttemptOfAnUnansweredRepeatIsRefused`, `TestDelayedAttemptOfAnAnsweredRepeatIsNotApplied` and `TestLateAttemptOfAnAnsweredTransactionIsRefused`.
 
 **Cost.** One more seek for each keyed write or retry, which was not timed, and a retry record for each such repeat. A repeat must get its result without space for deletes, and at twice the quota of stored bytes. It leaves no marker there, so `TestLateAttemptOfARepeatOnAFullDiskIsRefused` is expected to fail. A leader of the previous release neither writes nor reads markers.

@@ -69,4 +69,6 @@ The median is 4% lower, which is well inside the range, and the newer build was 
 | Wait, s | 135, 17, 14 | 16, 1.9, 2.5 |
 
 The offered rate follows the peak, so it was higher for the newer build in two pairs. About 2.4 million calls failed in each of its runs without being refused. In one more run on a shared machine, which served 62%, those were arrivals that the generator dropped because 120,000 calls were waiting.
-The likely cause is the [wait of shed calls](../decisions/waiting-after-a-refusal.md), which had not been measured with this benchmark. It was not isolated.
+The likely cause is the [wait of shed calls](../decisions/waiting-after-a-refusal.md), which had not been measured with this benchmark.
+A second series compared `3ccad412`, which has that wait, with `a6a5d192`. They served 96, 170 and 147 thousand a second against 71, 143 and 144, or 51, 73 and 54% of the peak against 29, 56 and 54%. The CPUs waited for 0.3 to 1.3 s, and 25 s in the first run.
+Both had the millions of further failures, so those precede the later fixes. The throughput varies too much to assign its loss.

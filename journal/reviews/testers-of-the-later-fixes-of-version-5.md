@@ -11,13 +11,14 @@ Each tester was an independent model with one narrow part, for 25 to 55 minutes,
 | Fixes | Tokens, quotas, handshakes and the full catalog | Six: five regressions and a gap | 15,000 checks of tokens across checkpoints; 14,000 refusals of a full tenant |
 | Fixes | Hung reads, Raft snapshots and pacing | Six regressions | 442,525 writes with full disks, power losses and 68 hung reads |
 | The fixes of those | Also the throughput under overload | Four: three regressions or remainders, and an older outage. One is only reduced | 31 swaps of volumes; restores beside the released build |
-| The last fixes | Also a recorded history | Four: an older [loss](../bugs/delayed-attempt-of-a-repeat-applies-again.md) that is fixed except on full disks, and three regressions, of which one is fixed | That history had no other violation |
+| The last fixes | Also a recorded history | Four: an older [loss](../bugs/delayed-attempt-of-a-repeat-applies-again.md) that is fixed except on full disks, and three regressions, of which one is fixed | 613,000 writes had no other violation |
+| The fix of that loss | | One remainder, which is fixed | 255,625 writes under 74 faults; six kinds of write across splits, a merge and crashes |
 
 None of the fixes' regressions lost a write or gave a wrong read. Most came from a fix that added a mechanism for a minor known issue: the hung read's silence, the queue of an owner's handshakes, the pacing of backlogs and the catalog's floor.
 The reviewer of the changed tests found three more bugs in the simulator, of which one is open.
 
 **Not tried.** A real cgroup limit, hung reads of the Raft log, `rebuild` during a delegated copy, a partition across a checkpoint of the tokens, and power loss beside the released build.
-**Not isolated.** Gets of 1 to 4 MB from 2,000 callers collapsed erratically, before these fixes too. A tenant's `usage` failed for two minutes while its own load saturated the cluster.
+**Not isolated.** An idle node with 8 MiB free exited after 3 minutes, as its log grew by about 40 KiB/s. Gets of 1 to 4 MB from 2,000 callers collapsed erratically, before these fixes too. A tenant's `usage` failed for two minutes while its own load saturated the cluster.
 
 ## Changed tests
 
