@@ -12,6 +12,8 @@
 #define ACCEPT_ZERO                 2
 #define NO_FIRST_ATTEMPT            3
 #define NO_REPEAT_MARKER            4
+#define NO_REPEAT_FENCE             5
+#define FENCE_OF_LAST_RESULT        6
 #ifndef MUTANT
 #define MUTANT 0
 #endif
@@ -23,6 +25,16 @@ bool isSent[LAST_TIME + 1];
 bool isStale, mayBeApplied;
 /* The last call that was answered has the first attempt repeatedAt. markedAt is the timestamp of its marker. */
 byte repeatedAt, markedAt;
+/* A repeat without space for its marker raises the tenant's fence, which the repeats of other writes share. */
+byte fencedAt, fencedResult;
+
+inline raiseFence(resultAt) {
+	if
+	:: fencedAt <= watermark || resultAt < fencedResult || IS_MUTANT(FENCE_OF_LAST_RESULT) -> fencedResult = resultAt
+	:: else
+	fi;
+	fencedAt = highWater
+}
 
 inline evaluateAttempt(named) {
 	isStale = false;
@@ -66,10 +78,27 @@ end:
 		highWater++;
 		markedAt = (IS_MUTANT(NO_REPEAT_MARKER) -> 0 : highWater)
 	}
+	:: d_step {
+		appliedAt > watermark && highWater < LAST_TIME ->
+		repeatedAt = highWater;
+		highWater++;
+		if
+		:: !IS_MUTANT(NO_REPEAT_FENCE) -> raiseFence(appliedAt)
+		:: else
+		fi
+	}
+	:: atomic {
+		watermark < highWater && highWater < LAST_TIME ->
+		select(named : watermark + 1 .. highWater);
+		highWater++;
+		raiseFence(named);
+		named = 0
+	}
 	:: atomic {
 		repeatedAt != 0 ->
 		select(named : 0 .. repeatedAt);
-		assert(appliedAt > watermark || named < watermark || (markedAt > watermark && named < markedAt));
+		assert(appliedAt > watermark || named < watermark || (markedAt > watermark && named < markedAt) ||
+			(fencedAt > watermark && fencedResult <= watermark && named < fencedAt));
 		named = 0
 	}
 	od

@@ -378,8 +378,10 @@ type ShardState struct {
 	IsPruned bool `protobuf:"varint,70,opt,name=is_pruned,json=isPruned,proto3" json:"is_pruned,omitempty"`
 	// At most one for each tenant, and only those above the watermark. From cluster version 5 on.
 	RollbackFences []*RollbackFence `protobuf:"bytes,460,rep,name=rollback_fences,json=rollbackFences,proto3" json:"rollback_fences,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// At most one for each tenant, in the order of their IDs, and only those above the watermark. From cluster version 5 on.
+	RepeatFences  []*RepeatFence `protobuf:"bytes,461,rep,name=repeat_fences,json=repeatFences,proto3" json:"repeat_fences,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardState) Reset() {
@@ -524,6 +526,77 @@ func (x *ShardState) GetRollbackFences() []*RollbackFence {
 	return nil
 }
 
+func (x *ShardState) GetRepeatFences() []*RepeatFence {
+	if x != nil {
+		return x.RepeatFences
+	}
+	return nil
+}
+
+// RepeatFence stands for the markers of one tenant's repeats that had no space for one (T11).
+// Once the watermark has reached result_timestamp, it refuses the tenant's retries whose first attempt is below timestamp.
+type RepeatFence struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	TenantId uint64                 `protobuf:"varint,1,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	// The last of those repeats.
+	Timestamp uint64 `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// The oldest of their results.
+	ResultTimestamp uint64 `protobuf:"fixed64,3,opt,name=result_timestamp,json=resultTimestamp,proto3" json:"result_timestamp,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *RepeatFence) Reset() {
+	*x = RepeatFence{}
+	mi := &file_internal_wire_shard_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RepeatFence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RepeatFence) ProtoMessage() {}
+
+func (x *RepeatFence) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_shard_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RepeatFence.ProtoReflect.Descriptor instead.
+func (*RepeatFence) Descriptor() ([]byte, []int) {
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RepeatFence) GetTenantId() uint64 {
+	if x != nil {
+		return x.TenantId
+	}
+	return 0
+}
+
+func (x *RepeatFence) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *RepeatFence) GetResultTimestamp() uint64 {
+	if x != nil {
+		return x.ResultTimestamp
+	}
+	return 0
+}
+
 // RollbackFence refuses the writes of the rollbacks of one tenant that started below timestamp (I1).
 type RollbackFence struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -537,7 +610,7 @@ type RollbackFence struct {
 
 func (x *RollbackFence) Reset() {
 	*x = RollbackFence{}
-	mi := &file_internal_wire_shard_proto_msgTypes[3]
+	mi := &file_internal_wire_shard_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -549,7 +622,7 @@ func (x *RollbackFence) String() string {
 func (*RollbackFence) ProtoMessage() {}
 
 func (x *RollbackFence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_shard_proto_msgTypes[3]
+	mi := &file_internal_wire_shard_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -562,7 +635,7 @@ func (x *RollbackFence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackFence.ProtoReflect.Descriptor instead.
 func (*RollbackFence) Descriptor() ([]byte, []int) {
-	return file_internal_wire_shard_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RollbackFence) GetTenantId() uint64 {
@@ -598,7 +671,7 @@ type GroupSize struct {
 
 func (x *GroupSize) Reset() {
 	*x = GroupSize{}
-	mi := &file_internal_wire_shard_proto_msgTypes[4]
+	mi := &file_internal_wire_shard_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -610,7 +683,7 @@ func (x *GroupSize) String() string {
 func (*GroupSize) ProtoMessage() {}
 
 func (x *GroupSize) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_shard_proto_msgTypes[4]
+	mi := &file_internal_wire_shard_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -623,7 +696,7 @@ func (x *GroupSize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSize.ProtoReflect.Descriptor instead.
 func (*GroupSize) Descriptor() ([]byte, []int) {
-	return file_internal_wire_shard_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GroupSize) GetStart() []byte {
@@ -651,7 +724,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_internal_wire_shard_proto_msgTypes[5]
+	mi := &file_internal_wire_shard_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -663,7 +736,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_shard_proto_msgTypes[5]
+	mi := &file_internal_wire_shard_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -676,7 +749,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_internal_wire_shard_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Hold) GetTenantId() uint64 {
@@ -705,7 +778,7 @@ type HoldChange struct {
 
 func (x *HoldChange) Reset() {
 	*x = HoldChange{}
-	mi := &file_internal_wire_shard_proto_msgTypes[6]
+	mi := &file_internal_wire_shard_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -717,7 +790,7 @@ func (x *HoldChange) String() string {
 func (*HoldChange) ProtoMessage() {}
 
 func (x *HoldChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_shard_proto_msgTypes[6]
+	mi := &file_internal_wire_shard_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -730,7 +803,7 @@ func (x *HoldChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldChange.ProtoReflect.Descriptor instead.
 func (*HoldChange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_shard_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *HoldChange) GetSafePointVersion() uint64 {
@@ -767,7 +840,7 @@ type Lineages struct {
 
 func (x *Lineages) Reset() {
 	*x = Lineages{}
-	mi := &file_internal_wire_shard_proto_msgTypes[7]
+	mi := &file_internal_wire_shard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -779,7 +852,7 @@ func (x *Lineages) String() string {
 func (*Lineages) ProtoMessage() {}
 
 func (x *Lineages) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_shard_proto_msgTypes[7]
+	mi := &file_internal_wire_shard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -792,7 +865,7 @@ func (x *Lineages) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineages.ProtoReflect.Descriptor instead.
 func (*Lineages) Descriptor() ([]byte, []int) {
-	return file_internal_wire_shard_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Lineages) GetOpenId() uint64 {
@@ -821,7 +894,7 @@ type EndedLineage struct {
 
 func (x *EndedLineage) Reset() {
 	*x = EndedLineage{}
-	mi := &file_internal_wire_shard_proto_msgTypes[8]
+	mi := &file_internal_wire_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -833,7 +906,7 @@ func (x *EndedLineage) String() string {
 func (*EndedLineage) ProtoMessage() {}
 
 func (x *EndedLineage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_shard_proto_msgTypes[8]
+	mi := &file_internal_wire_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -846,7 +919,7 @@ func (x *EndedLineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedLineage.ProtoReflect.Descriptor instead.
 func (*EndedLineage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_shard_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *EndedLineage) GetId() uint64 {
@@ -881,7 +954,7 @@ type EntryID struct {
 
 func (x *EntryID) Reset() {
 	*x = EntryID{}
-	mi := &file_internal_wire_shard_proto_msgTypes[9]
+	mi := &file_internal_wire_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -893,7 +966,7 @@ func (x *EntryID) String() string {
 func (*EntryID) ProtoMessage() {}
 
 func (x *EntryID) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_shard_proto_msgTypes[9]
+	mi := &file_internal_wire_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -906,7 +979,7 @@ func (x *EntryID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryID.ProtoReflect.Descriptor instead.
 func (*EntryID) Descriptor() ([]byte, []int) {
-	return file_internal_wire_shard_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *EntryID) GetIndex() uint64 {
@@ -935,7 +1008,7 @@ type Merge struct {
 
 func (x *Merge) Reset() {
 	*x = Merge{}
-	mi := &file_internal_wire_shard_proto_msgTypes[10]
+	mi := &file_internal_wire_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -947,7 +1020,7 @@ func (x *Merge) String() string {
 func (*Merge) ProtoMessage() {}
 
 func (x *Merge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_shard_proto_msgTypes[10]
+	mi := &file_internal_wire_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -960,7 +1033,7 @@ func (x *Merge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Merge.ProtoReflect.Descriptor instead.
 func (*Merge) Descriptor() ([]byte, []int) {
-	return file_internal_wire_shard_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Merge) GetPhase() MergePhase {
@@ -997,7 +1070,7 @@ type SplitMerge struct {
 
 func (x *SplitMerge) Reset() {
 	*x = SplitMerge{}
-	mi := &file_internal_wire_shard_proto_msgTypes[11]
+	mi := &file_internal_wire_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1009,7 +1082,7 @@ func (x *SplitMerge) String() string {
 func (*SplitMerge) ProtoMessage() {}
 
 func (x *SplitMerge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_shard_proto_msgTypes[11]
+	mi := &file_internal_wire_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1022,7 +1095,7 @@ func (x *SplitMerge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitMerge.ProtoReflect.Descriptor instead.
 func (*SplitMerge) Descriptor() ([]byte, []int) {
-	return file_internal_wire_shard_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SplitMerge) GetShard() *Descriptor {
@@ -1090,7 +1163,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_internal_wire_shard_proto_msgTypes[12]
+	mi := &file_internal_wire_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1102,7 +1175,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_shard_proto_msgTypes[12]
+	mi := &file_internal_wire_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1115,7 +1188,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_internal_wire_shard_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Fence) GetTenantId() uint64 {
@@ -1168,7 +1241,7 @@ type Mutation struct {
 
 func (x *Mutation) Reset() {
 	*x = Mutation{}
-	mi := &file_internal_wire_shard_proto_msgTypes[13]
+	mi := &file_internal_wire_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1180,7 +1253,7 @@ func (x *Mutation) String() string {
 func (*Mutation) ProtoMessage() {}
 
 func (x *Mutation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_shard_proto_msgTypes[13]
+	mi := &file_internal_wire_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1193,7 +1266,7 @@ func (x *Mutation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mutation.ProtoReflect.Descriptor instead.
 func (*Mutation) Descriptor() ([]byte, []int) {
-	return file_internal_wire_shard_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Mutation) GetKind() MutationKind {
@@ -1277,7 +1350,7 @@ type KeyRange struct {
 
 func (x *KeyRange) Reset() {
 	*x = KeyRange{}
-	mi := &file_internal_wire_shard_proto_msgTypes[14]
+	mi := &file_internal_wire_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1289,7 +1362,7 @@ func (x *KeyRange) String() string {
 func (*KeyRange) ProtoMessage() {}
 
 func (x *KeyRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_shard_proto_msgTypes[14]
+	mi := &file_internal_wire_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1302,7 +1375,7 @@ func (x *KeyRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRange.ProtoReflect.Descriptor instead.
 func (*KeyRange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_shard_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *KeyRange) GetStart() []byte {
@@ -1339,7 +1412,7 @@ type TransactionRecord struct {
 
 func (x *TransactionRecord) Reset() {
 	*x = TransactionRecord{}
-	mi := &file_internal_wire_shard_proto_msgTypes[15]
+	mi := &file_internal_wire_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1351,7 +1424,7 @@ func (x *TransactionRecord) String() string {
 func (*TransactionRecord) ProtoMessage() {}
 
 func (x *TransactionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_shard_proto_msgTypes[15]
+	mi := &file_internal_wire_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1364,7 +1437,7 @@ func (x *TransactionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionRecord.ProtoReflect.Descriptor instead.
 func (*TransactionRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_shard_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *TransactionRecord) GetTimestamp() uint64 {
@@ -1438,7 +1511,7 @@ type LockedWrite struct {
 
 func (x *LockedWrite) Reset() {
 	*x = LockedWrite{}
-	mi := &file_internal_wire_shard_proto_msgTypes[16]
+	mi := &file_internal_wire_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1450,7 +1523,7 @@ func (x *LockedWrite) String() string {
 func (*LockedWrite) ProtoMessage() {}
 
 func (x *LockedWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_shard_proto_msgTypes[16]
+	mi := &file_internal_wire_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1463,7 +1536,7 @@ func (x *LockedWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockedWrite.ProtoReflect.Descriptor instead.
 func (*LockedWrite) Descriptor() ([]byte, []int) {
-	return file_internal_wire_shard_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LockedWrite) GetKey() []byte {
@@ -1516,7 +1589,7 @@ type Resolution struct {
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_internal_wire_shard_proto_msgTypes[17]
+	mi := &file_internal_wire_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1528,7 +1601,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_shard_proto_msgTypes[17]
+	mi := &file_internal_wire_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1541,7 +1614,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_internal_wire_shard_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Resolution) GetRecordTimestamp() uint64 {
@@ -1605,13 +1678,15 @@ type Command struct {
 	Resolutions []*Resolution        `protobuf:"bytes,51,rep,name=resolutions,proto3" json:"resolutions,omitempty"`
 	// Raises ShardState.rollback_fences.
 	RollbackFences []*RollbackFence `protobuf:"bytes,460,rep,name=rollback_fences,json=rollbackFences,proto3" json:"rollback_fences,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Raises ShardState.repeat_fences.
+	RepeatFences  []*RepeatFence `protobuf:"bytes,461,rep,name=repeat_fences,json=repeatFences,proto3" json:"repeat_fences,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_wire_shard_proto_msgTypes[18]
+	mi := &file_internal_wire_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1623,7 +1698,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_shard_proto_msgTypes[18]
+	mi := &file_internal_wire_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1636,7 +1711,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_wire_shard_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Command) GetSequence() uint64 {
@@ -1758,6 +1833,13 @@ func (x *Command) GetRollbackFences() []*RollbackFence {
 	return nil
 }
 
+func (x *Command) GetRepeatFences() []*RepeatFence {
+	if x != nil {
+		return x.RepeatFences
+	}
+	return nil
+}
+
 var File_internal_wire_shard_proto protoreflect.FileDescriptor
 
 const file_internal_wire_shard_proto_rawDesc = "" +
@@ -1778,7 +1860,7 @@ const file_internal_wire_shard_proto_rawDesc = "" +
 	"\tstart_key\x18\x03 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x04 \x01(\fR\x06endKey\x12;\n" +
 	"\breplicas\x18\x05 \x03(\v2\x1f.driftproof.internal.v1.ReplicaR\breplicas\x12&\n" +
-	"\x0fnext_replica_id\x18\x06 \x01(\x04R\rnextReplicaId\"\x95\x06\n" +
+	"\x0fnext_replica_id\x18\x06 \x01(\x04R\rnextReplicaId\"\xe0\x06\n" +
 	"\n" +
 	"ShardState\x128\n" +
 	"\x05shard\x18\x01 \x01(\v2\".driftproof.internal.v1.DescriptorR\x05shard\x12#\n" +
@@ -1798,7 +1880,12 @@ const file_internal_wire_shard_proto_rawDesc = "" +
 	"\fhas_expiries\x18. \x01(\bR\vhasExpiries\x12,\n" +
 	"\x12is_watermark_early\x18/ \x01(\bR\x10isWatermarkEarly\x12\x1b\n" +
 	"\tis_pruned\x18F \x01(\bR\bisPruned\x12O\n" +
-	"\x0frollback_fences\x18\xcc\x03 \x03(\v2%.driftproof.internal.v1.RollbackFenceR\x0erollbackFencesJ\x04\b\x05\x10\x06J\x04\b\v\x10\f\"k\n" +
+	"\x0frollback_fences\x18\xcc\x03 \x03(\v2%.driftproof.internal.v1.RollbackFenceR\x0erollbackFences\x12I\n" +
+	"\rrepeat_fences\x18\xcd\x03 \x03(\v2#.driftproof.internal.v1.RepeatFenceR\frepeatFencesJ\x04\b\x05\x10\x06J\x04\b\v\x10\f\"s\n" +
+	"\vRepeatFence\x12\x1b\n" +
+	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x1c\n" +
+	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12)\n" +
+	"\x10result_timestamp\x18\x03 \x01(\x06R\x0fresultTimestamp\"k\n" +
 	"\rRollbackFence\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12\x1f\n" +
@@ -1886,7 +1973,7 @@ const file_internal_wire_shard_proto_rawDesc = "" +
 	"\x10commit_timestamp\x18\x02 \x01(\x06R\x0fcommitTimestamp\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x03 \x01(\fR\trequestId\x12!\n" +
-	"\fcontent_hash\x18\x04 \x01(\x06R\vcontentHash\"\xb2\a\n" +
+	"\fcontent_hash\x18\x04 \x01(\x06R\vcontentHash\"\xfd\a\n" +
 	"\aCommand\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12>\n" +
 	"\tmutations\x18\x02 \x03(\v2 .driftproof.internal.v1.MutationR\tmutations\x122\n" +
@@ -1912,7 +1999,8 @@ const file_internal_wire_shard_proto_rawDesc = "" +
 	"groupSizes\x12C\n" +
 	"\arecords\x182 \x03(\v2).driftproof.internal.v1.TransactionRecordR\arecords\x12D\n" +
 	"\vresolutions\x183 \x03(\v2\".driftproof.internal.v1.ResolutionR\vresolutions\x12O\n" +
-	"\x0frollback_fences\x18\xcc\x03 \x03(\v2%.driftproof.internal.v1.RollbackFenceR\x0erollbackFencesJ\x04\b\x05\x10\x06*b\n" +
+	"\x0frollback_fences\x18\xcc\x03 \x03(\v2%.driftproof.internal.v1.RollbackFenceR\x0erollbackFences\x12I\n" +
+	"\rrepeat_fences\x18\xcd\x03 \x03(\v2#.driftproof.internal.v1.RepeatFenceR\frepeatFencesJ\x04\b\x05\x10\x06*b\n" +
 	"\x04Role\x12\x0e\n" +
 	"\n" +
 	"ROLE_VOTER\x10\x00\x12\x10\n" +
@@ -1944,7 +2032,7 @@ func file_internal_wire_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_wire_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_wire_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_wire_shard_proto_goTypes = []any{
 	(Role)(0),                 // 0: driftproof.internal.v1.Role
 	(MergePhase)(0),           // 1: driftproof.internal.v1.MergePhase
@@ -1952,63 +2040,66 @@ var file_internal_wire_shard_proto_goTypes = []any{
 	(*Replica)(nil),           // 3: driftproof.internal.v1.Replica
 	(*Descriptor)(nil),        // 4: driftproof.internal.v1.Descriptor
 	(*ShardState)(nil),        // 5: driftproof.internal.v1.ShardState
-	(*RollbackFence)(nil),     // 6: driftproof.internal.v1.RollbackFence
-	(*GroupSize)(nil),         // 7: driftproof.internal.v1.GroupSize
-	(*Hold)(nil),              // 8: driftproof.internal.v1.Hold
-	(*HoldChange)(nil),        // 9: driftproof.internal.v1.HoldChange
-	(*Lineages)(nil),          // 10: driftproof.internal.v1.Lineages
-	(*EndedLineage)(nil),      // 11: driftproof.internal.v1.EndedLineage
-	(*EntryID)(nil),           // 12: driftproof.internal.v1.EntryID
-	(*Merge)(nil),             // 13: driftproof.internal.v1.Merge
-	(*SplitMerge)(nil),        // 14: driftproof.internal.v1.SplitMerge
-	(*Fence)(nil),             // 15: driftproof.internal.v1.Fence
-	(*Mutation)(nil),          // 16: driftproof.internal.v1.Mutation
-	(*KeyRange)(nil),          // 17: driftproof.internal.v1.KeyRange
-	(*TransactionRecord)(nil), // 18: driftproof.internal.v1.TransactionRecord
-	(*LockedWrite)(nil),       // 19: driftproof.internal.v1.LockedWrite
-	(*Resolution)(nil),        // 20: driftproof.internal.v1.Resolution
-	(*Command)(nil),           // 21: driftproof.internal.v1.Command
-	(*ObservedSync)(nil),      // 22: driftproof.internal.v1.ObservedSync
+	(*RepeatFence)(nil),       // 6: driftproof.internal.v1.RepeatFence
+	(*RollbackFence)(nil),     // 7: driftproof.internal.v1.RollbackFence
+	(*GroupSize)(nil),         // 8: driftproof.internal.v1.GroupSize
+	(*Hold)(nil),              // 9: driftproof.internal.v1.Hold
+	(*HoldChange)(nil),        // 10: driftproof.internal.v1.HoldChange
+	(*Lineages)(nil),          // 11: driftproof.internal.v1.Lineages
+	(*EndedLineage)(nil),      // 12: driftproof.internal.v1.EndedLineage
+	(*EntryID)(nil),           // 13: driftproof.internal.v1.EntryID
+	(*Merge)(nil),             // 14: driftproof.internal.v1.Merge
+	(*SplitMerge)(nil),        // 15: driftproof.internal.v1.SplitMerge
+	(*Fence)(nil),             // 16: driftproof.internal.v1.Fence
+	(*Mutation)(nil),          // 17: driftproof.internal.v1.Mutation
+	(*KeyRange)(nil),          // 18: driftproof.internal.v1.KeyRange
+	(*TransactionRecord)(nil), // 19: driftproof.internal.v1.TransactionRecord
+	(*LockedWrite)(nil),       // 20: driftproof.internal.v1.LockedWrite
+	(*Resolution)(nil),        // 21: driftproof.internal.v1.Resolution
+	(*Command)(nil),           // 22: driftproof.internal.v1.Command
+	(*ObservedSync)(nil),      // 23: driftproof.internal.v1.ObservedSync
 }
 var file_internal_wire_shard_proto_depIdxs = []int32{
 	0,  // 0: driftproof.internal.v1.Replica.role:type_name -> driftproof.internal.v1.Role
 	3,  // 1: driftproof.internal.v1.Descriptor.replicas:type_name -> driftproof.internal.v1.Replica
 	4,  // 2: driftproof.internal.v1.ShardState.shard:type_name -> driftproof.internal.v1.Descriptor
-	13, // 3: driftproof.internal.v1.ShardState.merge:type_name -> driftproof.internal.v1.Merge
-	12, // 4: driftproof.internal.v1.ShardState.splits:type_name -> driftproof.internal.v1.EntryID
-	22, // 5: driftproof.internal.v1.ShardState.member_runs:type_name -> driftproof.internal.v1.ObservedSync
-	7,  // 6: driftproof.internal.v1.ShardState.large_groups:type_name -> driftproof.internal.v1.GroupSize
-	6,  // 7: driftproof.internal.v1.ShardState.rollback_fences:type_name -> driftproof.internal.v1.RollbackFence
-	8,  // 8: driftproof.internal.v1.HoldChange.added:type_name -> driftproof.internal.v1.Hold
-	8,  // 9: driftproof.internal.v1.HoldChange.released:type_name -> driftproof.internal.v1.Hold
-	11, // 10: driftproof.internal.v1.Lineages.ended:type_name -> driftproof.internal.v1.EndedLineage
-	1,  // 11: driftproof.internal.v1.Merge.phase:type_name -> driftproof.internal.v1.MergePhase
-	4,  // 12: driftproof.internal.v1.Merge.partner:type_name -> driftproof.internal.v1.Descriptor
-	4,  // 13: driftproof.internal.v1.SplitMerge.shard:type_name -> driftproof.internal.v1.Descriptor
-	13, // 14: driftproof.internal.v1.SplitMerge.merge:type_name -> driftproof.internal.v1.Merge
-	4,  // 15: driftproof.internal.v1.SplitMerge.created:type_name -> driftproof.internal.v1.Descriptor
-	5,  // 16: driftproof.internal.v1.SplitMerge.absorbed:type_name -> driftproof.internal.v1.ShardState
-	15, // 17: driftproof.internal.v1.SplitMerge.absorbed_fences:type_name -> driftproof.internal.v1.Fence
-	8,  // 18: driftproof.internal.v1.SplitMerge.absorbed_holds:type_name -> driftproof.internal.v1.Hold
-	10, // 19: driftproof.internal.v1.SplitMerge.absorbed_lineages:type_name -> driftproof.internal.v1.Lineages
-	2,  // 20: driftproof.internal.v1.Mutation.kind:type_name -> driftproof.internal.v1.MutationKind
-	19, // 21: driftproof.internal.v1.TransactionRecord.writes:type_name -> driftproof.internal.v1.LockedWrite
-	17, // 22: driftproof.internal.v1.TransactionRecord.ranges:type_name -> driftproof.internal.v1.KeyRange
-	16, // 23: driftproof.internal.v1.Command.mutations:type_name -> driftproof.internal.v1.Mutation
-	15, // 24: driftproof.internal.v1.Command.fence:type_name -> driftproof.internal.v1.Fence
-	9,  // 25: driftproof.internal.v1.Command.hold_change:type_name -> driftproof.internal.v1.HoldChange
-	4,  // 26: driftproof.internal.v1.Command.new_descriptor:type_name -> driftproof.internal.v1.Descriptor
-	14, // 27: driftproof.internal.v1.Command.split_merge:type_name -> driftproof.internal.v1.SplitMerge
-	22, // 28: driftproof.internal.v1.Command.member_runs:type_name -> driftproof.internal.v1.ObservedSync
-	7,  // 29: driftproof.internal.v1.Command.group_sizes:type_name -> driftproof.internal.v1.GroupSize
-	18, // 30: driftproof.internal.v1.Command.records:type_name -> driftproof.internal.v1.TransactionRecord
-	20, // 31: driftproof.internal.v1.Command.resolutions:type_name -> driftproof.internal.v1.Resolution
-	6,  // 32: driftproof.internal.v1.Command.rollback_fences:type_name -> driftproof.internal.v1.RollbackFence
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	14, // 3: driftproof.internal.v1.ShardState.merge:type_name -> driftproof.internal.v1.Merge
+	13, // 4: driftproof.internal.v1.ShardState.splits:type_name -> driftproof.internal.v1.EntryID
+	23, // 5: driftproof.internal.v1.ShardState.member_runs:type_name -> driftproof.internal.v1.ObservedSync
+	8,  // 6: driftproof.internal.v1.ShardState.large_groups:type_name -> driftproof.internal.v1.GroupSize
+	7,  // 7: driftproof.internal.v1.ShardState.rollback_fences:type_name -> driftproof.internal.v1.RollbackFence
+	6,  // 8: driftproof.internal.v1.ShardState.repeat_fences:type_name -> driftproof.internal.v1.RepeatFence
+	9,  // 9: driftproof.internal.v1.HoldChange.added:type_name -> driftproof.internal.v1.Hold
+	9,  // 10: driftproof.internal.v1.HoldChange.released:type_name -> driftproof.internal.v1.Hold
+	12, // 11: driftproof.internal.v1.Lineages.ended:type_name -> driftproof.internal.v1.EndedLineage
+	1,  // 12: driftproof.internal.v1.Merge.phase:type_name -> driftproof.internal.v1.MergePhase
+	4,  // 13: driftproof.internal.v1.Merge.partner:type_name -> driftproof.internal.v1.Descriptor
+	4,  // 14: driftproof.internal.v1.SplitMerge.shard:type_name -> driftproof.internal.v1.Descriptor
+	14, // 15: driftproof.internal.v1.SplitMerge.merge:type_name -> driftproof.internal.v1.Merge
+	4,  // 16: driftproof.internal.v1.SplitMerge.created:type_name -> driftproof.internal.v1.Descriptor
+	5,  // 17: driftproof.internal.v1.SplitMerge.absorbed:type_name -> driftproof.internal.v1.ShardState
+	16, // 18: driftproof.internal.v1.SplitMerge.absorbed_fences:type_name -> driftproof.internal.v1.Fence
+	9,  // 19: driftproof.internal.v1.SplitMerge.absorbed_holds:type_name -> driftproof.internal.v1.Hold
+	11, // 20: driftproof.internal.v1.SplitMerge.absorbed_lineages:type_name -> driftproof.internal.v1.Lineages
+	2,  // 21: driftproof.internal.v1.Mutation.kind:type_name -> driftproof.internal.v1.MutationKind
+	20, // 22: driftproof.internal.v1.TransactionRecord.writes:type_name -> driftproof.internal.v1.LockedWrite
+	18, // 23: driftproof.internal.v1.TransactionRecord.ranges:type_name -> driftproof.internal.v1.KeyRange
+	17, // 24: driftproof.internal.v1.Command.mutations:type_name -> driftproof.internal.v1.Mutation
+	16, // 25: driftproof.internal.v1.Command.fence:type_name -> driftproof.internal.v1.Fence
+	10, // 26: driftproof.internal.v1.Command.hold_change:type_name -> driftproof.internal.v1.HoldChange
+	4,  // 27: driftproof.internal.v1.Command.new_descriptor:type_name -> driftproof.internal.v1.Descriptor
+	15, // 28: driftproof.internal.v1.Command.split_merge:type_name -> driftproof.internal.v1.SplitMerge
+	23, // 29: driftproof.internal.v1.Command.member_runs:type_name -> driftproof.internal.v1.ObservedSync
+	8,  // 30: driftproof.internal.v1.Command.group_sizes:type_name -> driftproof.internal.v1.GroupSize
+	19, // 31: driftproof.internal.v1.Command.records:type_name -> driftproof.internal.v1.TransactionRecord
+	21, // 32: driftproof.internal.v1.Command.resolutions:type_name -> driftproof.internal.v1.Resolution
+	7,  // 33: driftproof.internal.v1.Command.rollback_fences:type_name -> driftproof.internal.v1.RollbackFence
+	6,  // 34: driftproof.internal.v1.Command.repeat_fences:type_name -> driftproof.internal.v1.RepeatFence
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_shard_proto_init() }
@@ -2023,7 +2114,7 @@ func file_internal_wire_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_shard_proto_rawDesc), len(file_internal_wire_shard_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -18,6 +18,18 @@ The delay must exceed what remains of the retention at the repeat. At the defaul
 
 At first the hash covered the first attempt too. A second independent model showed that a repeat with an unknown outcome then still applied after a later one had been answered. No tester has tried the present form.
 
-**Tests.** `TestLateAttemptOfAnUnansweredRepeatIsRefused`, `TestDelayedAttemptOfAnAnsweredRepeatIsNotApplied` and `TestLateAttemptOfAnAnsweredTransactionIsRefused`.
+## Without space for a marker
 
-**Cost.** One more seek for each keyed write or retry, which was not timed, and a retry record for each such repeat. A repeat must get its result without space for deletes, and at twice the quota of stored bytes. It leaves no marker there, so `TestLateAttemptOfARepeatOnAFullDiskIsRefused` is expected to fail. A leader of the previous release neither writes nor reads markers.
+A repeat must get its result without space for deletes, and at twice the quota of stored bytes. Markers would grow without a bound there, so at first it left none, and the loss remained.
+
+| Option | Assessment |
+| --- | --- |
+| One fence for each tenant in the shard's state, with the last such repeat and the oldest of their results. It refuses the tenant's retries from before that repeat, once that result is gone | Chosen. Its size does not depend on the number of repeats. The model has it, with the mutants `NO_REPEAT_FENCE` and `FENCE_OF_LAST_RESULT` |
+| The fence alone, without markers | One late repeat would refuse a healthy tenant's unrelated retries |
+| Answer `outcome_unknown` without a marker | A caller could not learn its result until it was gone |
+| Let each marker replace the previous one | That bounds them by the number of results, which is still far more than a full disk has room for |
+
+**Tests.** `TestLateAttemptOfAnUnansweredRepeatIsRefused`, `TestDelayedAttemptOfAnAnsweredRepeatIsNotApplied`, `TestLateAttemptOfAnAnsweredTransactionIsRefused`, `TestLateAttemptOfARepeatOnAFullDiskIsRefused` and `TestRepeatFenceOutlastsSplitsMergesAndRestarts`.
+
+**Cost.** One more seek for each keyed write or retry, and a retry record for each such repeat. Behind a fence, an unrelated write of that tenant and shard gets `stale_attempt`, or `outcome_unknown` after an unresolved attempt, if it began before the last repeat.
+A leader of the previous release neither writes nor reads markers, and the fence needs cluster version 5.

@@ -250,6 +250,14 @@ var ruleSafeguards = []safeguard{
 		edits: []edit{replace("case !isRepeat:", "case !isRepeat && false:")},
 	},
 	{
+		name: "T11-split-carries-fences", guard: inSimulation("TestRepeatFenceOutlastsSplitsMergesAndRestarts"), expected: `the late attempt of a repeat is accepted`,
+		edits: []edit{replace("d.state.RepeatFences", "nil")},
+	},
+	{
+		name: "T11-merge-carries-fences", guard: inSimulation("TestRepeatFenceOutlastsSplitsMergesAndRestarts"), expected: `the late attempt of a repeat is accepted`,
+		edits: []edit{replace("right.RepeatFences", "nil")},
+	},
+	{
 		name: "G5-retry-record-expiry", guard: inSimulation("TestIdempotencyKeyExpiresAtTheWatermarkBeforeTheSweep"), expected: `the key outlasted the watermark`,
 		edits: []edit{replace("record.Timestamp <= hlc.Timestamp(e.state.Watermark)", "false")},
 	},

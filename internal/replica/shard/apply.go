@@ -93,6 +93,7 @@ func (r *Replica) applyEntry(entry *raftpb.Entry) error {
 		r.applyGroupSizes(command.GroupSizes)
 	}
 	r.applyRollbackFences(command.RollbackFences)
+	r.state.RepeatFences = mergeRepeatFences(r.state.Watermark, r.state.RepeatFences, command.RepeatFences)
 	if command.Generation == r.state.Shard.Generation {
 		r.applyWatermark(command.Watermark, command.HoldChange)
 		if command.SplitMerge != nil {

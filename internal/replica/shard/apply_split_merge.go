@@ -71,6 +71,8 @@ func (d *shardData) applySplit(created *wire.Descriptor) {
 	right.State.HasExpiries = d.state.HasExpiries
 	// safeguard: I1-split-carries-fences
 	right.State.RollbackFences = d.state.RollbackFences
+	// safeguard: T11-split-carries-fences
+	right.State.RepeatFences = d.state.RepeatFences
 	right.State.IsWatermarkEarly = d.state.IsWatermarkEarly
 	right.Lineages = d.makeSplitLineages()
 	batch.PutLineages(created.ID(), right.Lineages)
@@ -100,6 +102,8 @@ func (d *shardData) absorb(leftSpan keyspace.Span, right *wire.ShardState, right
 	d.state.HasExpiries = d.state.HasExpiries || right.HasExpiries
 	// safeguard: I1-merge-carries-fences
 	d.applyRollbackFences(right.RollbackFences)
+	// safeguard: T11-merge-carries-fences
+	d.state.RepeatFences = mergeRepeatFences(d.state.Watermark, d.state.RepeatFences, right.RepeatFences)
 	// Unequal watermarks merge only once the safe point has passed both.
 	d.state.IsWatermarkEarly = d.state.IsWatermarkEarly && right.IsWatermarkEarly
 	// safeguard: S2-merge-carries-watermark

@@ -3,7 +3,6 @@ package shard
 import (
 	"bytes"
 	"cmp"
-	"crypto/sha256"
 	"encoding/binary"
 
 	"github.com/cespare/xxhash/v2"
@@ -46,32 +45,6 @@ func (e *evaluator) answerDuplicate(call *Call) (*wire.Response, error) {
 	}
 	response.Timestamp = uint64(record.Timestamp)
 	return response, nil
-}
-
-// makeMarkerID returns the ID of the markers of request, which no other request has. It is stored, so it must not change.
-func makeMarkerID(request *wire.Request) (id keyspace.RequestID) {
-	sum := sha256.Sum256(request.RequestId)
-	return keyspace.RequestID(sum[:len(id)])
-}
-
-// markAnsweredRepeat follows a duplicate whose result, at resultAt, may precede its first attempt. The watermark then
-// passes the result while the attempts of this and earlier repeats are still accepted, so a marker at timestamp outlasts them (T11).
-func (r *Replica) markAnsweredRepeat(call *Call, p *proposal, resultAt uint64, timestamp hlc.Timestamp) {
-	request := call.Request
-	if resultAt <= request.FirstAttempt && r.checkDeletionSpace() == wire.Code_CODE_OK && !call.IsOverfull {
-		id := makeMarkerID(request)
-		r.leader.addWrite(p, newRetryWrite(call.tenant(), request.Key, id[:], timestamp, wire.MutationKind_MUTATION_KIND_REJECTED, 0))
-	}
-}
-
-// hasMarker reports whether a repeat of call's request has been answered since its first attempt.
-func (e *evaluator) hasMarker(call *Call) (bool, error) {
-	request := call.Request
-	if request.IsFirstAttempt || request.Operation == wire.Operation_OPERATION_BULK_WRITE {
-		return false, nil
-	}
-	marker, isFound, err := e.findRecord(call.tenant(), request.Key, makeMarkerID(request), hlc.Max)
-	return isFound && request.FirstAttempt < uint64(marker.Timestamp), err
 }
 
 // findEarlierAttempt looks for the result of another write to key with call's request ID.

@@ -180,7 +180,7 @@ func (r *Replica) findEarlierOutcome(call *Call, p *proposal, timestamp hlc.Time
 	duplicate, err := l.evaluator.answerDuplicate(call)
 	isMarked := false
 	if err == nil && duplicate == nil {
-		isMarked, err = l.evaluator.hasMarker(call)
+		isMarked, err = r.precedesAnsweredRepeat(call)
 	}
 	fence := l.evaluator.findFence(call.tenant())
 	switch {

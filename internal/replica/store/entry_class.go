@@ -28,7 +28,7 @@ func classifyCommand(command *wire.Command) diskspace.Class {
 		Sequence: command.Sequence, MinAppliedTimestamp: command.MinAppliedTimestamp, Ceiling: command.Ceiling, Fence: command.Fence,
 		Watermark: command.Watermark, HoldChange: command.HoldChange, Generation: command.Generation, NewDescriptor: command.NewDescriptor,
 		SplitMerge: command.SplitMerge, MemberRuns: command.MemberRuns, LineageId: command.LineageId, GroupSizes: command.GroupSizes,
-		Resolutions: command.Resolutions, Mutations: command.Mutations, Records: command.Records,
+		Resolutions: command.Resolutions, Mutations: command.Mutations, Records: command.Records, RollbackFences: command.RollbackFences, RepeatFences: command.RepeatFences,
 	}
 	if known.SizeVT() != command.SizeVT() {
 		return diskspace.Replication

@@ -23,6 +23,8 @@ func TestEntryHasTheFloorOfItsLargestWrite(t *testing.T) {
 	}{
 		"a leader's first entry":    {nil, diskspace.Quorum},
 		"a fence":                   {wire.Marshal(&wire.Command{Sequence: 1, Fence: &wire.Fence{}}), diskspace.Quorum},
+		"a rollback's fence":        {wire.Marshal(&wire.Command{RollbackFences: []*wire.RollbackFence{{}}}), diskspace.Quorum},
+		"a repeat's fence":          {wire.Marshal(&wire.Command{RepeatFences: []*wire.RepeatFence{{}}}), diskspace.Quorum},
 		"a resolution":              {wire.Marshal(&wire.Command{Resolutions: []*wire.Resolution{{}}}), diskspace.Quorum},
 		"a delete":                  {wire.Marshal(&wire.Command{Mutations: deletion}), diskspace.Deletion},
 		"a locked delete":           {wire.Marshal(&wire.Command{Records: makeLock(true)}), diskspace.Deletion},

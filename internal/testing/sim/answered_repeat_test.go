@@ -8,9 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/internal/base/hlc"
+	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/kvclient"
 	"github.com/driftproof/driftproof/internal/kvclient/router"
-	"github.com/driftproof/driftproof/internal/testing/knownissue"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -52,21 +52,80 @@ func TestLateAttemptOfAnAnsweredTransactionIsRefused(t *testing.T) {
 	}
 }
 
-func TestLateAttemptOfARepeatOnAFullDiskIsRefused(t *testing.T) {
+// exhaustDisks leaves no node space for deletes.
+func exhaustDisks(c *Cluster) (restore func()) {
 	const reserveBytes = 10 << 20
-	runTwoPhase(t, answeredRepeatConfig, func(f *twoPhaseFixture) {
-		isApplied, _ := f.delayAttemptOfRepeat([]string{"a"}, func() func() {
-			var restores []func()
-			for _, node := range f.Nodes {
-				restores = append(restores, reportFreeSpace(node, reserveBytes/5, reserveBytes))
-			}
-			return func() {
-				for _, restore := range restores {
-					restore()
-				}
-				f.Sleep(time.Second)
-			}
+	var restores []func()
+	for _, node := range c.Nodes {
+		restores = append(restores, reportFreeSpace(node, reserveBytes/5, reserveBytes))
+	}
+	return func() {
+		for _, restore := range restores {
+			restore()
+		}
+		c.Sleep(time.Second)
+	}
+}
+
+func TestLateAttemptOfARepeatOnAFullDiskIsRefused(t *testing.T) {
+	for name, keys := range map[string][]string{"one shard": {"a"}, "two shards": {"a", "z"}} {
+		t.Run(name, func(t *testing.T) {
+			runTwoPhase(t, answeredRepeatConfig, func(f *twoPhaseFixture) {
+				isApplied, code := f.delayAttemptOfRepeat(keys, func() func() { return exhaustDisks(f.Cluster) })
+				require.False(f, isApplied, "the repeat was applied again")
+				require.Equal(f, wire.Code_CODE_STALE_ATTEMPT, code)
+			})
 		})
-		require.False(knownissue.ExpectFailure(t), isApplied)
+	}
+}
+
+// The fence of a tenant at twice its quota reaches both halves of a split, and a shard that absorbs one.
+func TestRepeatFenceOutlastsSplitsMergesAndRestarts(t *testing.T) {
+	const retention = 2 * time.Minute
+	runScenario(t, Config{Retention: retention}, func(c *Cluster) {
+		client := c.NewClient()
+		tenant, neighbor := client.MustCreateTenant("a"), client.MustCreateTenant("b")
+		// The deletes are of absent keys, which the history ignores.
+		send := func(tenant kvclient.TenantInfo, key string, firstAttempt hlc.Timestamp) *wire.Response {
+			id := keyspace.RequestID{key[0]}
+			return client.router.Do(router.WithCallerFirstAttempt(context.Background(), firstAttempt), &wire.Request{
+				Operation: wire.Operation_OPERATION_DELETE, TenantId: uint64(tenant.ID), Key: []byte(key), RequestId: id[:],
+			})
+		}
+		client.MustSplit(tenant.ID, "m")
+		results, startedAt := map[string]uint64{}, client.Write(tenant, "a", Write{PaddingBytes: 20 * quotaValueBytes}).Timestamp
+		for _, key := range []string{"n", "x"} {
+			results[key] = send(tenant, key, startedAt).Timestamp
+		}
+		c.Sleep(retention * 3 / 4)
+		repeatedAt := client.MustPut(tenant, "b").Timestamp
+		setQuota(client, tenant, kvclient.LimitChange{StoredBytes: new(uint64(quotaValueBytes))})
+		c.Sleep(15 * time.Second)
+		require.Equal(c, wire.Code_CODE_LIMIT_EXCEEDED, send(tenant, "o", repeatedAt).Code)
+		for _, key := range []string{"n", "x"} {
+			require.Equal(c, results[key], send(tenant, key, repeatedAt).Timestamp)
+		}
+		require.Equal(c, wire.Code_CODE_LIMIT_EXCEEDED, send(tenant, "o", repeatedAt).Code, "the fence applies before the results are gone")
+		setQuota(client, tenant, kvclient.LimitChange{StoredBytes: new(uint64(0))})
+		c.WaitUntil("the results are gone", func() bool {
+			c.Sleep(time.Second)
+			return send(tenant, "x", startedAt).Code == wire.Code_CODE_STALE_ATTEMPT
+		})
+
+		requireFence := func(key string) {
+			require.Equal(c, wire.Code_CODE_STALE_ATTEMPT, send(tenant, key, repeatedAt).Code, "the late attempt of a repeat is accepted")
+		}
+		requireFence("x")
+		require.NoError(c, send(neighbor, "x", repeatedAt).Err())
+		require.NoError(c, send(tenant, "p", client.MustPut(tenant, "b").Timestamp).Err())
+		client.MustSplit(tenant.ID, "t")
+		requireFence("n")
+		requireFence("x")
+		client.MustMerge(tenant.ID, "a", "n")
+		requireFence("n")
+		restartAfterPowerLoss(c)
+		client.MustPut(tenant, "y")
+		requireFence("x")
+		require.NoError(c, send(neighbor, "y", repeatedAt).Err(), "the watermark has passed the first attempt")
 	})
 }

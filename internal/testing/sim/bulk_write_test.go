@@ -144,6 +144,20 @@ func TestRollbackFenceOutlastsSplitsMergesAndRestarts(t *testing.T) {
 	})
 }
 
+func TestRollbackFenceStopsNoShardOnAFullDisk(t *testing.T) {
+	const reserveBytes = 10 << 20
+	runScenario(t, Config{}, func(c *Cluster) {
+		client, tenant, _ := createTenantWithKey(c)
+		since := uint64(client.MustPut(tenant, "x").Timestamp)
+		for _, node := range c.Nodes {
+			defer reportFreeSpace(node, reserveBytes/16, reserveBytes)()
+		}
+		require.NoError(c, client.Do(&wire.Request{
+			Operation: wire.Operation_OPERATION_FENCE_ROLLBACKS, TenantId: uint64(tenant.ID), Key: []byte("x"), Since: since, After: since,
+		}).Err())
+	})
+}
+
 func TestImportReplacesEarlierWritesButNoLaterOne(t *testing.T) {
 	runScenario(t, Config{Retention: time.Minute}, func(c *Cluster) {
 		client, other := c.NewClient(), c.NewClient()
