@@ -7,8 +7,8 @@ Found by an independent model, also in `4d6a9338`. One tenant sent 3,500 HTTP tr
 **Fix.** Such a call is charged its body, and 384 bytes for each element. The same run then peaked at 537 MiB. A larger call already has a charge of three times its size.
 
 **Regression.** The first fix charged a gRPC call before its tenant was known, to the owner that all calls without a tenant's token share. An independent model showed that 300 batches of one tenant then got up to 95% of another's calls refused. The charge now moves to the tenant that the request names.
-Reading that name after the decoding made each refusal cost a whole batch: 1,500 callers applied 130,000 writes in 8 s, and 412,000 once the name was taken from the first field. That has only this measurement, and no test.
+Reading that name after the decoding made each refusal cost a whole batch: 1,500 callers applied 130,000 writes in 8 s, and 412,000 once the name was taken from the first field.
 
-**Test.** `TestSmallCallsAreChargedForTheirElements`.
+**Tests.** `TestSmallCallsAreChargedForTheirElements`. In `TestExcessBatchIsRefusedBeforeItIsDecoded` a malformed batch of a tenant without memory must get `overloaded`, and got `invalid_argument` without the last fix.
 
 **Cost.** Small calls do not wait for memory. At 1GiB, a tenant's calls of 1,000 items get `overloaded` while about 130 others are in progress on that node.
