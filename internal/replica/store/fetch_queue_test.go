@@ -1,6 +1,7 @@
 package store
 
 import (
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -19,10 +20,13 @@ func TestPacedFetchesStartOnceANeededBacklogWaitsForTheirGrants(t *testing.T) {
 			return shard
 		}
 		paced := requestGrant(10, laggingNode)
-		fetches.isBusy, fetches.creditBytes, fetches.waiting = true, -1<<40, []queuedFetch{{shard: paced, run: func() {}}}
+		var runCount atomic.Int64
+		fetches.isBusy, fetches.creditBytes, fetches.waiting = true, -1<<40, []queuedFetch{{shard: paced, run: func() { runCount.Add(1) }}}
 		requestGrant(11, laggingNode)
 		require.Equal(f, 1, fetches.startDueFetches())
 		requestGrant(12, deadNode)
 		require.Zero(f, fetches.startDueFetches())
+		f.advanceTime()
+		require.EqualValues(f, 1, runCount.Load())
 	})
 }

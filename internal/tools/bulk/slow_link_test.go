@@ -46,6 +46,8 @@ type linkFixture struct {
 	downlinkGap atomic.Int64
 	// lacksBulkWrites makes the client send single puts, as it does before cluster version 4.
 	lacksBulkWrites atomic.Bool
+	// intercept, if set, answers each request for which it does not return nil.
+	intercept atomic.Pointer[func(*wire.Request) *wire.Response]
 }
 
 type limitedConnection struct {
@@ -96,6 +98,12 @@ func startLinkFixture(t *testing.T) *linkFixture {
 	require.NoError(t, err)
 	framingtest.Serve(t, listener, batchwire.ServiceName, batchserver.NewHandler(func(requests []*wire.Request, respond func(*wire.Response)) {
 		for _, request := range requests {
+			if intercept := f.intercept.Load(); intercept != nil {
+				if response := (*intercept)(request); response != nil {
+					respond(response.WithID(request.Id))
+					continue
+				}
+			}
 			response := &wire.Response{Id: request.Id, Timestamp: 1}
 			switch operation := request.Operation; {
 			case operation == wire.Operation_OPERATION_DIRECTORY:
