@@ -89,4 +89,4 @@ It now runs only the case of six nodes in one zone, which fails with the same me
 | Test | Failure | Change |
 | --- | --- | --- |
 | `TestResumedNodeDelaysTheRequestsInItsSockets` | The node's log showed that it had read the request before `SIGSTOP` took effect | The test waits until the process has stopped |
-| `TestATimedOutRequestIsLogged` | Once, under the race detector, no line had its ID with the code `unavailable`. The peers were killed 100 ms after they began to serve, and two more codes give 503. That cause is inferred: 24 later runs all had `unavailable` | The line must have the code of the response, which the test now logs |
+| `TestATimedOutRequestIsLogged` | Once, under the race detector, no line had its ID with the code `unavailable`. The peers were killed 100 ms after they began to serve, and two more codes give 503. An independent model then saw `ceiling_exhausted`, with its line, in 1 of 225 runs | The line must have the code of the response, which the test now logs |

@@ -22,7 +22,7 @@ The reviewer of the changed tests found three more bugs in the simulator, of whi
 
 ## Changed tests
 
-An independent model compared each with its earlier form, by reading and with mutants. The five weaker ones are strict again.
+An independent model compared each with its earlier form, by reading and with mutants. The six weaker ones are strict again.
 
 | Test or harness | Change | Verdict |
 | --- | --- | --- |
@@ -53,3 +53,26 @@ An independent model compared each with its earlier form, by reading and with mu
 | The other tests that lost a mark: approvers, clock samples, jitter, quotas, slow locks and the slow link | Same limits, and some have more faults | Stricter |
 | `model/declaration.pml` | Rolled-back approvers | Stricter, but only for a disk from before the reservation |
 | Other fixtures | Stubs, renames and extracted functions | As strict |
+| `TestATimedOutRequestIsLogged` | The line has the response's code, instead of `unavailable` | Accepted, and the inferred cause occurs: 1 of 225 runs got the documented `ceiling_exhausted`, with its line. The rate limit cannot omit that line, since the shards' lines have another bucket. The router's tests fail if a plain timeout gets that code |
+| `TestResumedNodeDelaysTheRequestsInItsSockets` | It waits until the process has stopped | As strict. That only secures the precondition, and the pause still lasts 2 s |
+| `TestHungReadCountsAsAStall`, after the redesign | The step that stops a peer is gone, and `IsDiskStalled` is not checked | **Slightly weaker.** That step is implied, since the node is never silent now. But it passed if the disk still counted as stalled. `TestHungReadRefusesOnlyFollowerReadsUntilItReturns` fails then |
+| `TestDelayedCreationRestoresNoDeletedToken` | A repeated revocation of a deleted token must fail | It follows the product and its manual, and fails without the fix. `TestRemovedTokenStaysRevokedOnALaggingNode` still requires the success before the deletion |
+| `TestTokenOfADeletedTenantIsRevokedOnceNothingIsReadable` | A snapshot from before the creation | Stricter. That case fails without its fix |
+| `TestDelayedAttemptOfAnAnsweredRepeatIsNotApplied` | The mark is gone | Stricter |
+| `model/late_attempt.pml` | A process for repeats | Stricter. The three earlier mutants still fail their own assertion, and the new one fails the new assertion |
+| The restorations in `chaos`, of T4 and of the drifting range | As described above | By reading, the first two only add conditions. The last test equals its form before the reverted fix |
+| The test networks of `consensus` and `store` | Heartbeats carry the sync latency, or a degradation | As strict. No earlier test sets either |
+
+## Tests without their fixes
+
+An independent model undid each fix, and tried further mutants of some.
+
+| Test | Without its fix | Change |
+| --- | --- | --- |
+| `TestNewDirectoryIsAdvisedOnlyIfTheBaseIsLost` | **It passed,** since it called only the new function | It runs a whole export, and fails without the fix, with the wrong timestamp, or with a leaked snapshot |
+| `TestPacedFetchesStartOnceANeededBacklogWaitsForTheirGrants` | It fails, but passed if the fetches were dropped | The fetch must run once |
+| `TestNodeWithAHungReadRefusesFollowerReads` | It fails, but passed if follower reads were always refused | `TestHungReadRefusesOnlyFollowerReadsUntilItReturns` fails then |
+| `TestHungReadCountsAsAStall` | It fails without the timing or the degradation, with the silence, and with the growing latency | |
+| `TestSlowReadsAreNoStall` | It fails if consecutive reads count as one | |
+| `TestAbortEndsOnlyTheLocalCallsInProgress` | It fails. By reading, no test covers the node's call of the abort | |
+| `TestPassedTimeBesideALeaderOfThePreviousRelease`, `TestLockExcludesThePreviousRelease`, `TestLargeReadThatCannotWaitForMemoryIsShed`, `TestIdleTransferOfADegradedSenderDefersNoOther`, `TestShortageOfMemorySuppressesNoOtherRequest` and `TestShedTransactionSuppressesNoPutOfItsPrimaryShard` | Each fails | |
