@@ -28,7 +28,8 @@ type backpressure struct {
 	// Transactions have the second half of each, since another of their shards may have refused them.
 	slots, writeSlots [2048]suppressionSlot
 	// mutex serializes the changes of the slots. It precedes that of a suppression.
-	mutex sync.Mutex
+	mutex   sync.Mutex
+	backlog backlog
 }
 
 // suppressionSlot holds a slice that is never modified, or nil.
@@ -36,6 +37,7 @@ type suppressionSlot = atomic.Pointer[[]*suppression]
 
 type suppression struct {
 	shard, tenant uint64
+	backlog       *backlog
 
 	mutex sync.Mutex
 	// passedAt is the time of the first refusal, or of the last request that passed. answeredAt is that refusal's, or the last answer's.
@@ -45,6 +47,7 @@ type suppression struct {
 	message string
 	isShed  bool
 	waiters waiterHeap
+	limit   queueLimit
 	// isServing is set while a task runs serveWaiters.
 	isServing bool
 	// sustainedUntil is maxTurnWait after the last evidence of a sustained overload.
@@ -86,7 +89,7 @@ func (b *backpressure) updateSlot(request *wire.Request, isRefused bool, now tim
 	}
 	slot.Store(&kept)
 	if s = b.findSuppression(request); s == nil && isRefused {
-		s = &suppression{shard: request.ShardId, tenant: request.TenantId, until: now.Add(minSuppressionPeriod), passedAt: now, answeredAt: now}
+		s = &suppression{shard: request.ShardId, tenant: request.TenantId, backlog: &b.backlog, until: now.Add(minSuppressionPeriod), passedAt: now, answeredAt: now}
 		slot.Store(new(append(slices.Clip(kept), s)))
 	}
 	return s

@@ -3,6 +3,7 @@ package router
 // A suppressed request waits in the client, where it delays no other tenant and can still follow a new leader. A stall or a burst
 // therefore costs only latency. Once a request has waited for maxTurnWait in vain, or the queue has lasted for maxQueueDuration,
 // the overload is sustained, and new requests wait only for sheddingTurnWait. They then precede the backlog, which expires.
+// Thousands of waiters that do not diminish are limited too, and further requests do not wait: see backlog.
 //
 // A request above a tenant's limit does not wait, but it yields. Callers that retry at once would otherwise never
 // block, and would keep the goroutines that read the responses from running.
@@ -54,7 +55,7 @@ func (h *waiterHeap) Pop() any {
 func (s *suppression) awaitTurn(ctx context.Context, runtime task.Runtime, startedAt time.Time, maxWait time.Duration) (isGranted bool) {
 	now := runtime.Now()
 	s.mutex.Lock()
-	if !s.isShed {
+	if !s.isShed || s.limit.isReached(len(s.waiters), now) {
 		s.mutex.Unlock()
 		goruntime.Gosched()
 		return false
@@ -81,6 +82,7 @@ func (s *suppression) awaitTurn(ctx context.Context, runtime task.Runtime, start
 
 // serveWaiters ends the waits that expire, and probes a shard that neither answers nor refuses. It returns once no request waits.
 func (s *suppression) serveWaiters(runtime task.Runtime) {
+	reportedLength := 0
 	for startedAt, isServing := runtime.Now(), true; isServing; {
 		_ = runtime.WaitForTick(context.Background(), turnInterval) // The context never ends.
 		now := runtime.Now()
@@ -92,6 +94,7 @@ func (s *suppression) serveWaiters(runtime task.Runtime) {
 		if len(s.waiters) > 0 && !now.Before(s.until) && now.Sub(s.passedAt) >= min(s.passedAt.Sub(s.answeredAt), maxProbeInterval) {
 			s.addCredit(requestCredit, now)
 		}
+		s.limit, reportedLength = s.backlog.updateQueue(reportedLength, len(s.waiters), now), len(s.waiters)
 		isServing = len(s.waiters) > 0
 		s.isServing = isServing
 		s.mutex.Unlock()

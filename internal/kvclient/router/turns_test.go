@@ -25,6 +25,8 @@ type queueingNode struct {
 	// idleAt is when it will have served its queue.
 	idleAt                    time.Time
 	queueLength, refusalCount int
+	// speedup, unless it is 0, multiplies the rate.
+	speedup time.Duration
 	// redirect, unless it is nil, may return the answer of node 1 in place of an execution.
 	redirect func(*wire.Request) *wire.Route
 }
@@ -48,7 +50,7 @@ func (n *queueingNode) Call(_ context.Context, address string, request *wire.Req
 		n.refusalCount++
 		return &wire.Response{Code: overloaded, Message: "full", IsShed: true}, nil
 	}
-	delay := max(time.Until(n.idleAt), 0) + serviceTime
+	delay := max(time.Until(n.idleAt), 0) + serviceTime/max(n.speedup, 1)
 	n.queueLength, n.idleAt = n.queueLength+1, time.Now().Add(delay)
 	n.mutex.Unlock()
 	time.Sleep(delay)
