@@ -1781,6 +1781,8 @@ type Response struct {
 	IsShed bool `protobuf:"varint,503,opt,name=is_shed,json=isShed,proto3" json:"is_shed,omitempty"`
 	// CODE_OVERLOADED is due to a rate limit or quota of the tenant, which would refuse its next request too.
 	IsOverLimit bool `protobuf:"varint,504,opt,name=is_over_limit,json=isOverLimit,proto3" json:"is_over_limit,omitempty"`
+	// With is_shed: the read was refused for its size, so the tenant's smaller requests would pass.
+	IsLargeRead bool `protobuf:"varint,505,opt,name=is_large_read,json=isLargeRead,proto3" json:"is_large_read,omitempty"`
 	// Set if the shard's node has held the request for at least its threshold, from cluster version 4 on.
 	Slow          *SlowRequest `protobuf:"bytes,700,opt,name=slow,proto3" json:"slow,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2065,6 +2067,13 @@ func (x *Response) GetIsShed() bool {
 func (x *Response) GetIsOverLimit() bool {
 	if x != nil {
 		return x.IsOverLimit
+	}
+	return false
+}
+
+func (x *Response) GetIsLargeRead() bool {
+	if x != nil {
+		return x.IsLargeRead
 	}
 	return false
 }
@@ -2540,7 +2549,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x05Route\x128\n" +
 	"\x05shard\x18\x01 \x01(\v2\".driftproof.internal.v1.DescriptorR\x05shard\x12$\n" +
 	"\x0eleader_node_id\x18\x02 \x01(\x04R\fleaderNodeId\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\xb0\v\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\xd5\v\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x120\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x1c.driftproof.internal.v1.CodeR\x04code\x12\x18\n" +
@@ -2586,7 +2595,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x0fhas_write_locks\x18\xf5\x03 \x01(\bR\rhasWriteLocks\x12'\n" +
 	"\x0fis_lock_timeout\x18\xf6\x03 \x01(\bR\risLockTimeout\x12\x18\n" +
 	"\ais_shed\x18\xf7\x03 \x01(\bR\x06isShed\x12#\n" +
-	"\ris_over_limit\x18\xf8\x03 \x01(\bR\visOverLimit\x128\n" +
+	"\ris_over_limit\x18\xf8\x03 \x01(\bR\visOverLimit\x12#\n" +
+	"\ris_large_read\x18\xf9\x03 \x01(\bR\visLargeRead\x128\n" +
 	"\x04slow\x18\xbc\x05 \x01(\v2#.driftproof.internal.v1.SlowRequestR\x04slowB\x11\n" +
 	"\x0f_complete_since\"K\n" +
 	"\fRequestBatch\x12;\n" +

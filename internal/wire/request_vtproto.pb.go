@@ -407,6 +407,7 @@ func (m *Response) CloneVT() *Response {
 	r.IsLockTimeout = m.IsLockTimeout
 	r.IsShed = m.IsShed
 	r.IsOverLimit = m.IsOverLimit
+	r.IsLargeRead = m.IsLargeRead
 	r.Slow = m.Slow.CloneVT()
 	if rhs := m.Value; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -1851,6 +1852,18 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe2
 	}
+	if m.IsLargeRead {
+		i--
+		if m.IsLargeRead {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.IsOverLimit {
 		i--
 		if m.IsOverLimit {
@@ -3088,6 +3101,9 @@ func (m *Response) SizeVT() (n int) {
 		n += 3
 	}
 	if m.IsOverLimit {
+		n += 3
+	}
+	if m.IsLargeRead {
 		n += 3
 	}
 	if m.Slow != nil {
@@ -6781,6 +6797,26 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsOverLimit = bool(v != 0)
+		case 505:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLargeRead", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLargeRead = bool(v != 0)
 		case 700:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Slow", wireType)
@@ -11168,6 +11204,26 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsOverLimit = bool(v != 0)
+		case 505:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLargeRead", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLargeRead = bool(v != 0)
 		case 700:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Slow", wireType)

@@ -27,6 +27,8 @@ type backpressure struct {
 	// slots are indexed by a hash of shard and tenant. Writes have their own, so that a quota of written bytes suppresses no read.
 	// Transactions have the second half of each, since another of their shards may have refused them.
 	slots, writeSlots [2048]suppressionSlot
+	// largeReadSlots have the suppressions with largeReads.
+	largeReadSlots [1024]suppressionSlot
 	// mutex serializes the changes of the slots. It precedes that of a suppression.
 	mutex   sync.Mutex
 	backlog backlog
@@ -37,7 +39,10 @@ type suppressionSlot = atomic.Pointer[[]*suppression]
 
 type suppression struct {
 	shard, tenant uint64
+	slot          *suppressionSlot
 	backlog       *backlog
+	// largeReads, unless it is nil, has the only requests that are suppressed. No other suppression applies to those.
+	largeReads *readSet
 
 	mutex sync.Mutex
 	// passedAt is the time of the first refusal, or of the last request that passed. answeredAt is that refusal's, or the last answer's.
@@ -67,8 +72,19 @@ func (b *backpressure) getSlot(request *wire.Request) *suppressionSlot {
 	return &b.slots[index]
 }
 
+func (b *backpressure) getLargeReadSlot(request *wire.Request) *suppressionSlot {
+	return &b.largeReadSlots[(request.ShardId*31+request.TenantId)%uint64(len(b.largeReadSlots))]
+}
+
 func (b *backpressure) findSuppression(request *wire.Request) *suppression {
-	if listed := b.getSlot(request).Load(); listed != nil {
+	if s := searchSlot(b.getLargeReadSlot(request), request); s != nil && s.largeReads.contains(request) {
+		return s
+	}
+	return searchSlot(b.getSlot(request), request)
+}
+
+func searchSlot(slot *suppressionSlot, request *wire.Request) *suppression {
+	if listed := slot.Load(); listed != nil {
 		for _, s := range *listed {
 			if s.shard == request.ShardId && s.tenant == request.TenantId {
 				return s
@@ -78,19 +94,35 @@ func (b *backpressure) findSuppression(request *wire.Request) *suppression {
 	return nil
 }
 
-// updateSlot removes the ended suppressions of request's slot. If isRefused, it returns that of request, which it may add.
-func (b *backpressure) updateSlot(request *wire.Request, isRefused bool, now time.Time) (s *suppression) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	slot := b.getSlot(request)
-	var kept []*suppression
+// removeEnded requires backpressure.mutex.
+func removeEnded(slot *suppressionSlot, now time.Time) (kept []*suppression) {
 	if listed := slot.Load(); listed != nil {
 		kept = slices.DeleteFunc(slices.Clone(*listed), func(s *suppression) bool { return s.hasEnded(now) })
 	}
 	slot.Store(&kept)
-	if s = b.findSuppression(request); s == nil && isRefused {
-		s = &suppression{shard: request.ShardId, tenant: request.TenantId, backlog: &b.backlog, until: now.Add(minSuppressionPeriod), passedAt: now, answeredAt: now}
-		slot.Store(new(append(slices.Clip(kept), s)))
+	return kept
+}
+
+// openSuppression returns the suppression for the first refusal of request, which it may add.
+func (b *backpressure) openSuppression(request *wire.Request, isLargeRead bool, now time.Time) *suppression {
+	slot := b.getSlot(request)
+	if isLargeRead {
+		slot = b.getLargeReadSlot(request)
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	s := searchSlot(slot, request)
+	if s == nil {
+		s = &suppression{
+			shard: request.ShardId, tenant: request.TenantId, slot: slot, backlog: &b.backlog, until: now.Add(minSuppressionPeriod), passedAt: now, answeredAt: now,
+		}
+		if isLargeRead {
+			s.largeReads = &readSet{}
+		}
+		slot.Store(new(append(slices.Clip(removeEnded(slot, now)), s)))
+	}
+	if isLargeRead {
+		s.largeReads.add(request)
 	}
 	return s
 }
@@ -122,8 +154,8 @@ func (b *backpressure) recordResponse(request *wire.Request, response *wire.Resp
 		return nil
 	}
 	now := getNow()
-	if s == nil {
-		s = b.updateSlot(request, true, now)
+	if s == nil || (response.IsLargeRead && s.largeReads == nil) {
+		s = b.openSuppression(request, response.IsLargeRead, now)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -159,7 +191,9 @@ func (b *backpressure) check(request *wire.Request, now time.Time) *suppression 
 	case !s.tryPass(now):
 		return s
 	case s.hasEnded(now):
-		b.updateSlot(request, false, now)
+		b.mutex.Lock()
+		defer b.mutex.Unlock()
+		removeEnded(s.slot, now)
 	}
 	return nil
 }

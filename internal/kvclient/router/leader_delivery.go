@@ -114,7 +114,7 @@ func (d *leaderDelivery) awaitTurn(ctx context.Context, s *suppression) (isGrant
 	return isGranted
 }
 
-// returnTurn passes on a turn that will earn no credit, because its request has ended without a response or belongs to another shard.
+// returnTurn passes on the turn of a request that has been answered, has ended without a response, or belongs to another shard.
 func (d *leaderDelivery) returnTurn() {
 	if d.turn != nil {
 		d.turn.recordAnswer(d.router.runtime.Now())
@@ -128,7 +128,12 @@ func (d *leaderDelivery) finishAttempt(response *wire.Response, isFinal bool) *w
 	isRelayed := request.RelayToNodeId != 0
 	request.RelayToNodeId = 0
 	if isFinal {
-		refusedBy := r.backpressure.recordResponse(request, response, d.now, r.runtime.Now)
+		var refusedBy *suppression
+		if d.turn != nil && response.Code != wire.Code_CODE_OVERLOADED {
+			d.returnTurn() // The request may have left the largeReads of that suppression.
+		} else {
+			refusedBy = r.backpressure.recordResponse(request, response, d.now, r.runtime.Now)
+		}
 		if d.turn = nil; refusedBy != nil && response.IsShed && !isLargeWrite(request) {
 			d.refusedBy, d.refusal = refusedBy, response
 			d.restartSearch()

@@ -26,7 +26,8 @@ type queueingNode struct {
 	idleAt                    time.Time
 	queueLength, refusalCount int
 	// speedup, unless it is 0, multiplies the rate.
-	speedup time.Duration
+	speedup     time.Duration
+	isLargeRead bool
 	// redirect, unless it is nil, may return the answer of node 1 in place of an execution.
 	redirect func(*wire.Request) *wire.Route
 }
@@ -48,7 +49,7 @@ func (n *queueingNode) Call(_ context.Context, address string, request *wire.Req
 	defer n.mutex.Unlock()
 	if n.queueLength == nodeQueueLength {
 		n.refusalCount++
-		return &wire.Response{Code: overloaded, Message: "full", IsShed: true}, nil
+		return &wire.Response{Code: overloaded, Message: "full", IsShed: true, IsLargeRead: n.isLargeRead}, nil
 	}
 	delay := max(time.Until(n.idleAt), 0) + serviceTime/max(n.speedup, 1)
 	n.queueLength, n.idleAt = n.queueLength+1, time.Now().Add(delay)

@@ -3,7 +3,6 @@ package batchserver
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/driftproof/driftproof/internal/admission"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -60,25 +59,21 @@ func (s *serverStream) finishRequest(batch *activeBatch, response *wire.Response
 // enqueueResponse returns false if it has deferred the read instead. It requires s.mutex.
 func (s *serverStream) enqueueResponse(batch *activeBatch, response *wire.Response, memory *admission.Reservation) bool {
 	queued := newQueuedResponse(response)
+	if omittedBytes := response.OmittedValueBytes; omittedBytes > 0 && !s.isClosed {
+		if read := batch.findRead(response.Id); read != nil && omittedBytes <= cmp.Or(read.MaxValueBytes, omittedBytes) { // The limit was that of boundGet.
+			memory.Release()
+			return !s.deferRead(batch, read, int64(queued.cost)+int64(omittedBytes))
+		}
+	}
 	if s.isClosed || s.outbox.tryAddExpress(queued) {
 		memory.Release()
 		return true
 	}
-	var read *wire.Request
-	if index := slices.IndexFunc(batch.reads, func(request *wire.Request) bool { return request.Id == response.Id }); index >= 0 {
-		read = batch.reads[index]
-	}
+	read := batch.findRead(response.Id)
 	owner := s.getOwner(read.GetTenantId())
 	switch queued.memory = s.reserveResponse(owner, int64(queued.cost), memory); {
 	case queued.memory == nil && read != nil:
-		err := s.deferRead(batch, read, owner, int64(queued.cost))
-		if err == nil {
-			return false
-		}
-		// The read cannot even wait, and has already cost its execution, so the client must hold back.
-		refusal := wire.ErrorResponse(err).WithID(response.Id)
-		refusal.IsShed = true
-		s.outbox.addStatus(refusal)
+		return !s.deferRead(batch, read, int64(queued.cost))
 	case queued.memory == nil && s.outbox.unchargedBytes > s.limits.dropBytes:
 		s.outbox.addStatus(wire.Refusef(wire.Code_CODE_OUTCOME_UNKNOWN,
 			"the response was dropped: the stream has %d unsent bytes; the limit is %d", s.outbox.unchargedBytes, s.limits.dropBytes).WithID(response.Id))
@@ -102,22 +97,6 @@ func (s *serverStream) reserveResponse(owner admission.Owner, cost int64, reserv
 		return nil
 	}
 	return reserved
-}
-
-// deferRead repeats read once byteCount bytes are reserved. The size of a result is unknown before
-// the read, and the largest one for each read would allow only a few at once. It requires s.mutex.
-func (s *serverStream) deferRead(batch *activeBatch, read *wire.Request, owner admission.Owner, byteCount int64) error {
-	if batch.deferredAt.IsZero() {
-		batch.deferredAt = time.Now()
-	}
-	memory, timeout := s.account.Streams.NewReservation(owner, nil), cmp.Or(read.GetTimeout(), wire.DefaultTimeout)-time.Since(batch.deferredAt)
-	return s.startWait(s.writer.Context(), owner, &memory, byteCount, timeout, func(err error) {
-		if err != nil {
-			s.finishRequest(batch, wire.ErrorResponse(err).WithID(read.Id), nil)
-			return
-		}
-		s.submit([]*wire.Request{read}, func(response *wire.Response) { s.finishRequest(batch, response, &memory) })
-	})
 }
 
 // takeResponses is the stream's framing.Source.

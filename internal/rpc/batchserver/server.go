@@ -113,6 +113,8 @@ type serverStream struct {
 	outbox                   outbox
 	// uploads has the reservations that wait for memory or for their request, by the ID of their ping.
 	uploads map[uint64]*upload
+	// deferredCounts has the number of reads that wait for memory, and no zero value.
+	deferredCounts map[admission.Owner]int
 	// hasReceived is set by each batch, by reportProgress and by takeResponses, and cleared by closeWhenIdle.
 	hasReceived bool
 	// stopWatch is not nil exactly while outbox holds memory.
@@ -123,7 +125,7 @@ type serverStream struct {
 func newServerStream(writer streamWriter, submit batchwire.SubmitFunction, account *admission.Account, owner *admission.Owner, limits streamLimits) *serverStream {
 	s := &serverStream{
 		writer: writer, submit: submit, account: account, owner: owner, limits: limits,
-		receiverSignal: make(chan struct{}, 1), uploads: map[uint64]*upload{},
+		receiverSignal: make(chan struct{}, 1), uploads: map[uint64]*upload{}, deferredCounts: map[admission.Owner]int{},
 	}
 	s.outbox.lanes, s.outbox.expressMemory = map[admission.Owner]*lane{}, account.Small.NewReservation(s.getOwner(0), s)
 	return s
@@ -234,10 +236,11 @@ func (s *serverStream) submitBatch(requests []*wire.Request, batch *activeBatch)
 			s.countResponse(request.Operation, wire.Code_CODE_OVERLOADED)
 		default:
 			s.activeCount++
-			admitted = append(admitted, request)
 			if (request.IsSheddable() && request.IsRead()) || request.IsList() {
 				batch.reads = append(slices.Grow(batch.reads, len(requests)-index), request)
+				request = s.boundGet(request)
 			}
+			admitted = append(admitted, request)
 		}
 	}
 	batch.unansweredCount = len(admitted)

@@ -7,10 +7,12 @@ import (
 	"encoding/binary"
 	"net"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/internal/admission"
@@ -318,5 +320,42 @@ func TestLargeReadThatCannotWaitForMemoryIsShed(t *testing.T) {
 	admissiontest.FillShare(t, account.Small, admission.Owner{TenantID: 7, Class: admission.Overhead})
 	response, err := pool.Call(t.Context(), address, &wire.Request{Operation: wire.Operation_OPERATION_GET, TenantId: 7, Key: []byte("key")})
 	require.NoError(t, err)
-	require.True(t, response.IsShed, response)
+	require.True(t, response.IsShed && response.IsLargeRead, response)
+}
+
+func TestGetBehindAWaitingReadCopiesItsValueOnlyOnce(t *testing.T) {
+	const getCount = 4
+	account := newSmallAccount()
+	var copyCount atomic.Int64
+	pool, address := startPool(t, NewHandler(func(requests []*wire.Request, respond func(*wire.Response)) {
+		for _, request := range requests {
+			switch {
+			case string(request.Key) == "small":
+				respond(&wire.Response{Id: request.Id, Value: []byte("value")})
+			case request.MaxValueBytes != 0 && request.MaxValueBytes < largeValueBytes:
+				respond(&wire.Response{Id: request.Id, OmittedValueBytes: largeValueBytes})
+			default:
+				copyCount.Add(1)
+				respond(&wire.Response{Id: request.Id, Value: make([]byte, largeValueBytes)})
+			}
+		}
+	}, account, nil))
+	get := func(key string, maxValueBytes uint32) *wire.Response {
+		response, err := pool.Call(t.Context(), address, &wire.Request{Operation: wire.Operation_OPERATION_GET, TenantId: 7, Key: []byte(key), MaxValueBytes: maxValueBytes})
+		assert.NoError(t, err)
+		return response
+	}
+	release := admissiontest.FillQueue(t, account.Streams)
+	var gets sync.WaitGroup
+	for index := range uint64(getCount) {
+		gets.Go(func() {
+			assert.Equal(t, largeValueBytes, len(get("large", uint32(index%2*largeValueBytes)).GetValue()))
+		})
+		require.Eventually(t, func() bool { return account.GetWaitCount() > index }, time.Minute, time.Millisecond)
+	}
+	require.Equal(t, "value", string(get("small", 0).GetValue()))
+	require.EqualValues(t, largeValueBytes, get("large", largeValueBytes-1).GetOmittedValueBytes(), "the caller's own limit still applies")
+	release()
+	gets.Wait()
+	require.EqualValues(t, getCount+1, copyCount.Load(), "only the first get precedes the shortage")
 }
