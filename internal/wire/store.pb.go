@@ -71,7 +71,9 @@ type Heartbeat struct {
 	// The ceiling that the sender would ask for under the longest lease, or 0.
 	ReservedCeiling uint64 `protobuf:"fixed64,26,opt,name=reserved_ceiling,json=reservedCeiling,proto3" json:"reserved_ceiling,omitempty"`
 	// The longest recent sync of the sender's log, or the one in progress.
-	SyncLatency   int64 `protobuf:"varint,30,opt,name=sync_latency,json=syncLatency,proto3" json:"sync_latency,omitempty"`
+	SyncLatency int64 `protobuf:"varint,30,opt,name=sync_latency,json=syncLatency,proto3" json:"sync_latency,omitempty"`
+	// A read of a file has hung on the sender. It is sent from cluster version 5 on.
+	HasHungRead   bool `protobuf:"varint,61,opt,name=has_hung_read,json=hasHungRead,proto3" json:"has_hung_read,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -307,6 +309,13 @@ func (x *Heartbeat) GetSyncLatency() int64 {
 		return x.SyncLatency
 	}
 	return 0
+}
+
+func (x *Heartbeat) GetHasHungRead() bool {
+	if x != nil {
+		return x.HasHungRead
+	}
+	return false
 }
 
 // ClockMessage asks a node for its clock, or answers that. Times are in nanoseconds.
@@ -967,7 +976,7 @@ var File_internal_wire_store_proto protoreflect.FileDescriptor
 
 const file_internal_wire_store_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/wire/store.proto\x12\x16driftproof.internal.v1\x1a\x1binternal/wire/restart.proto\x1a\x19internal/wire/shard.proto\"\xd4\a\n" +
+	"\x19internal/wire/store.proto\x12\x16driftproof.internal.v1\x1a\x1binternal/wire/restart.proto\x1a\x19internal/wire/shard.proto\"\xf8\a\n" +
 	"\tHeartbeat\x12\x12\n" +
 	"\x04wall\x18\x01 \x01(\x03R\x04wall\x12\x1c\n" +
 	"\tmonotonic\x18\x02 \x01(\x03R\tmonotonic\x12 \n" +
@@ -1004,7 +1013,8 @@ const file_internal_wire_store_proto_rawDesc = "" +
 	"\vis_degraded\x18\x19 \x01(\bR\n" +
 	"isDegraded\x12)\n" +
 	"\x10reserved_ceiling\x18\x1a \x01(\x06R\x0freservedCeiling\x12!\n" +
-	"\fsync_latency\x18\x1e \x01(\x03R\vsyncLatencyJ\x04\b\x12\x10\x13\"\xbf\x03\n" +
+	"\fsync_latency\x18\x1e \x01(\x03R\vsyncLatency\x12\"\n" +
+	"\rhas_hung_read\x18= \x01(\bR\vhasHungReadJ\x04\b\x12\x10\x13\"\xbf\x03\n" +
 	"\fClockMessage\x12'\n" +
 	"\x0fquery_monotonic\x18\x01 \x01(\x03R\x0equeryMonotonic\x12\x18\n" +
 	"\aminimum\x18\x02 \x01(\x03R\aminimum\x12C\n" +

@@ -61,6 +61,8 @@ type Conditions struct {
 	IsDraining bool
 	// IsDegraded asks leaders to transfer leadership to a member that is not, because the node is slower than its peers.
 	IsDegraded bool
+	// HasHungRead asks leaders to transfer leadership to any member without a hung read, even a slow one.
+	HasHungRead bool
 	// IsOverloaded is what the node's heartbeats tell its peers.
 	IsOverloaded bool
 	// LeaderTransferShare is the part of its shards, from 0 to 1, to which IsDegraded applies so far.

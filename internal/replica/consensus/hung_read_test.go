@@ -6,8 +6,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/internal/replica/lease"
-	"github.com/driftproof/driftproof/internal/testing/knownissue"
 )
+
+// setHungRead sets the conditions that the store sets for a hung read.
+func (n *testNode) setHungRead() {
+	n.conditions.HasHungRead, n.conditions.IsDegraded, n.conditions.LeaderTransferShare = true, true, 1
+}
 
 func TestLeaderWithAHungReadTransfersBesideSlowDisks(t *testing.T) {
 	keepsLeadership := func(isDiskSlow bool) bool {
@@ -22,11 +26,31 @@ func TestLeaderWithAHungReadTransfersBesideSlowDisks(t *testing.T) {
 			}
 		}
 		c.performAction("run")
-		// These are the conditions that the store sets for a hung read.
-		hung.conditions.IsDegraded, hung.conditions.LeaderTransferShare = true, 1
+		hung.setHungRead()
 		c.performAction("run")
 		return hung.member.leader != nil
 	}
 	require.False(t, keepsLeadership(false))
-	require.False(knownissue.ExpectFailure(t), keepsLeadership(true), "the node with the hung read still leads")
+	require.False(t, keepsLeadership(true), "the node with the hung read still leads")
+}
+
+func TestLeaderWithAHungReadTransfersOnlyToANodeWithoutOne(t *testing.T) {
+	c := &testCluster{t: t}
+	c.performAction("create")
+	c.performAction("run")
+	first, second, third := c.findNode("n1"), c.findNode("n2"), c.findNode("n3")
+	term := first.member.term
+	second.setHungRead()
+	third.setHungRead()
+	c.performAction("run")
+	first.setHungRead()
+	c.performAction("run")
+	require.NotNil(t, first.member.leader)
+	require.Equal(t, term, first.member.term)
+
+	third.conditions.HasHungRead, third.conditions.IsOverloaded = false, true
+	c.performAction("run")
+	c.performAction("run")
+	require.NotNil(t, third.member.leader, "a degraded and overloaded node is no successor")
+	require.Equal(t, term+1, third.member.term)
 }

@@ -152,6 +152,7 @@ func (l *Leader) Tick() bool {
 		return !l.TransferLeadershipIfPossible("its disk is stalled")
 	case conditions.IsDraining:
 		l.TransferLeadershipIfPossible("its node is stopping")
+	case conditions.HasHungRead && l.member.state.Merge == nil && l.TransferLeadershipIfPossible("a read of a file has hung on its node"):
 	case conditions.IsDegraded && l.shedLeadership():
 	case conditions.IsDiskFull && l.member.HasQuorumWithSpace(0) && l.tryTransfer(l.chooseSuccessor(false), "its disk is full"):
 	default:

@@ -26,6 +26,9 @@ func (l *Leader) isEligibleSuccessor(member *wire.Replica, progress tracker.Prog
 		return false
 	}
 	peer := l.member.getPeer(member.Node())
+	if peer.HasHungRead && l.member.host.Conditions().HasHungRead { // The two would exchange the leadership without end.
+		return false
+	}
 	return peer.IsAlive() && !l.member.isSlow(peer.SyncLatency) && !peer.ClockUnhealthy && !peer.IsDraining
 }
 

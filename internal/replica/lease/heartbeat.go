@@ -168,7 +168,7 @@ func (t *Table) ReceiveHeartbeat(node keyspace.NodeID, boot BootID, heartbeat *w
 		peer.SyncLatency = max(peer.SyncLatency, MaxFastSyncLatency+1)
 	}
 	peer.IsDraining, peer.IsCatchingUp, peer.IsOverloaded = heartbeat.IsDraining, heartbeat.IsCatchingUp, heartbeat.IsOverloaded
-	peer.IsDegraded, peer.receiveGaps.isBusy = heartbeat.IsDegraded, heartbeat.IsBusy
+	peer.IsDegraded, peer.HasHungRead, peer.receiveGaps.isBusy = heartbeat.IsDegraded, heartbeat.HasHungRead, heartbeat.IsBusy
 	peer.delays.reported = health.PeerSample{
 		Link: time.Duration(heartbeat.LinkDelay), Call: time.Duration(heartbeat.CallDelay), Delay: time.Duration(heartbeat.Delay),
 		RecentLink: time.Duration(heartbeat.RecentLinkDelay), Jitter: time.Duration(heartbeat.Jitter),

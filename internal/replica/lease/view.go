@@ -35,8 +35,8 @@ type Peer struct {
 	PreviousEpoch Epoch
 	Grant         Grant
 	// SyncLatency and these flags are the peer's own reports.
-	SyncLatency                                                                                 time.Duration
-	DiskFull, DiskExhausted, ClockUnhealthy, IsDraining, IsCatchingUp, IsOverloaded, IsDegraded bool
+	SyncLatency                                                                                              time.Duration
+	DiskFull, DiskExhausted, ClockUnhealthy, IsDraining, IsCatchingUp, IsOverloaded, IsDegraded, HasHungRead bool
 	// HeartbeatAt is when the newest heartbeat of Boot arrived, if hasHeartbeat.
 	HeartbeatAt time.Duration
 	// Wall is the peer's wall clock in that heartbeat.
