@@ -78,6 +78,8 @@ type pipeline struct {
 	lastSequence uint64
 	// appliedSequence <= lastSequence.
 	appliedSequence uint64
+	// lastCommitDelay is the time from the proposal of the newest applied write to its application.
+	lastCommitDelay time.Duration
 	// newestWrites maps a key's hash to the newest pending write with that hash.
 	newestWrites map[uint64]*pendingWrite
 	// rangeChecks observe every write in their ranges, which checkedRanges has.
@@ -165,6 +167,9 @@ func (r *Replica) finishProposals() {
 	count := len(l.proposals) - int(l.lastSequence-l.appliedSequence)
 	for _, p := range l.proposals[:count] {
 		p.isApplied = true
+		if p.proposedAt != 0 {
+			l.lastCommitDelay = r.now() - p.proposedAt
+		}
 		for _, write := range p.writes {
 			write.previous = nil
 			if mutation := &write.mutation; mutation.StoresVersion() {

@@ -33,16 +33,17 @@ func (r *Replica) proposeWrites() {
 	}
 }
 
-// GetCommitDelay returns how long the oldest unapplied write of a leader has waited, or 0.
+// GetCommitDelay returns the longer wait of a leader's newest applied write and its oldest unapplied one, or 0.
 func (r *Replica) GetCommitDelay() time.Duration {
-	if r.leader != nil {
-		for _, p := range r.leader.proposals {
-			if p.proposedAt != 0 && !p.isApplied {
-				return r.now() - p.proposedAt
-			}
+	if r.leader == nil {
+		return 0
+	}
+	for _, p := range r.leader.proposals {
+		if p.proposedAt != 0 && !p.isApplied {
+			return max(r.now()-p.proposedAt, r.leader.lastCommitDelay)
 		}
 	}
-	return 0
+	return r.leader.lastCommitDelay
 }
 
 // fillProposal evaluates queued writes until p is full.
