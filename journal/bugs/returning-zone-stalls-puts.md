@@ -43,4 +43,16 @@ So the node kept handing over to the other successor, however slow that became.
 
 **Regression.** An independent model showed that a backlog which a commit needed waited for a grant behind the paced ones: a quarter of the tenants could not write for 18 s instead of 3. Nothing is paced now while such a shard waits: `TestPacedFetchesStartOnceANeededBacklogWaitsForTheirGrants`.
 It also showed puts of 405 ms for 80 s, while the other follower's network was slow. A degraded voter now ends the pacing too, and so does a write that has waited 50 ms and four round trips for any reason: a case of `TestBusyLeaderPacesABacklogThatNoCommitNeeds`.
-That bound is a cost. Beside a follower with 2 MB/s, puts took about 70 ms instead of 7 for the 20 s of a catch-up, and 180 ms with a first bound of 250 ms. A lower one would end the pacing on every busy fleet.
+
+**A narrow link.** Beside a follower with 2 MB/s, bursts of puts still took 180 ms instead of 7 for the whole catch-up, with that bound and with a first one of 250 ms.
+The bound was not the cause. Only a fetch that began *during* a slow write was exempt, so the pacing resumed between the bursts. The round trip was also the longest to any peer, which can be the slow follower's.
+A leader now remembers how long its last write took, and compares that with the round trip to the shard's nearest follower. The next fast write resumes the pacing.
+An exemption for a fixed time lost on paper, because one pause would end the pacing on a busy fleet. `TestBacklogIsNotPacedAfterASlowCommit` has a case on each side of both bounds.
+
+| Three processes on a shared machine | Before | After |
+| --- | --- | --- |
+| Duration of the slow puts beside the narrow link | 23 s | 4, 3, 3 s |
+| The first table's load: the worst second's write p99 | 33, 33, 16 ms | 33, 33, 33 ms |
+| The first table's load: the time until the node is ready | 4.6, 4.5, 4.0 s | 5.0, 4.6, 4.4 s |
+
+A commit that takes under 50 ms still waits for the slow follower during the catch-up. A shard whose last write was slow for another reason is not paced. Each proposal costs one more subtraction.

@@ -8,6 +8,7 @@ import (
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/base/task"
 	"github.com/driftproof/driftproof/internal/replica/lease"
+	"github.com/driftproof/driftproof/internal/replica/shard"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -18,7 +19,7 @@ const (
 	minCatchUpRate, minPacedRequestRate = 4 << 20, 200
 	// maxFetchBurstBytes is the most credit that an empty queue keeps.
 	maxFetchBurstBytes = 1 << 20
-	// A shard's fetches are not paced once a write has waited longer than both of these for the other voters, whatever the cause.
+	// A shard's fetches are not paced while its commits take longer than both of these, whatever the cause.
 	minAwaitedCommitDelay, awaitedRoundTrips = 50 * time.Millisecond, 4
 	// fetchPollInterval separates the checks of the waiting fetches.
 	fetchPollInterval = 10 * time.Millisecond
@@ -115,6 +116,18 @@ func (q *fetchQueue) mayBlockCommits(shard *wire.Descriptor) bool {
 		peer := s.peers.GetView().GetPeer(member.Node())
 		return member.IsVoter() && member.Node() != s.config.Node && (!peer.IsAlive() || peer.IsDegraded || peer.SyncLatency > lease.MaxFastSyncLatency || peer.DiskFull)
 	})
+}
+
+// isCommitSlow reports whether the nearest follower of replica, which may be the lagging one, could commit its writes much sooner.
+// The round trip to another follower would include the queue of a narrow link.
+func isCommitSlow(replica *shard.Replica, peers *lease.View) bool {
+	roundTrip := peers.RoundTrip
+	for _, member := range replica.Status().Descriptor.Replicas {
+		if peer := peers.GetPeer(member.Node()); member.IsVoter() && peer.IsAlive() && peer.GetRoundTrip() > 0 {
+			roundTrip = min(roundTrip, peer.GetRoundTrip())
+		}
+	}
+	return replica.GetCommitDelay() > max(minAwaitedCommitDelay, awaitedRoundTrips*roundTrip)
 }
 
 // sampleLoad runs in each maintenanceInterval.

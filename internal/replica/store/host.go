@@ -61,7 +61,7 @@ func (w *worker) SendSnapshot(from *shard.Replica, to *wire.Replica) {
 func (w *worker) StartFetch(replica *shard.Replica, fetch *consensus.Fetch) {
 	descriptor := replica.Status().Descriptor
 	byteCount := w.getSlot(descriptor.ID()).log.MeasureSuffix(fetch.GetBounds())
-	w.store.fetches.add(queuedFetch{shard: descriptor, byteCount: byteCount, isAwaited: replica.GetCommitDelay() > max(minAwaitedCommitDelay, awaitedRoundTrips*w.conditions.Peers.RoundTrip), run: func() {
+	w.store.fetches.add(queuedFetch{shard: descriptor, byteCount: byteCount, isAwaited: isCommitSlow(replica, w.conditions.Peers), run: func() {
 		fetch.Run()
 		w.postForReplica(descriptor.ID(), func(current *shard.Replica) {
 			if current == replica {

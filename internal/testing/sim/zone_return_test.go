@@ -60,6 +60,42 @@ func TestBusyLeaderPacesABacklogThatNoCommitNeeds(t *testing.T) {
 	}
 }
 
+// The writes have ended before the follower returns, so no fetch meets one that waits.
+func TestBacklogIsNotPacedAfterASlowCommit(t *testing.T) {
+	const backlogBytes, valueBytes = 14 << 20, 32 << 10
+	for name, test := range map[string]struct {
+		commitDelays          []time.Duration
+		delay, returningDelay time.Duration
+		isPaced               bool
+	}{
+		"a narrow link":                  {commitDelays: []time.Duration{70 * time.Millisecond}},
+		"a short wait":                   {commitDelays: []time.Duration{20 * time.Millisecond}, isPaced: true},
+		"a later commit is fast":         {commitDelays: []time.Duration{70 * time.Millisecond, 0}, isPaced: true},
+		"both followers are distant":     {commitDelays: []time.Duration{0}, delay: 60 * time.Millisecond, returningDelay: 60 * time.Millisecond, isPaced: true},
+		"the returning follower is near": {commitDelays: []time.Duration{0}, delay: 60 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, retainingConfig, func(c *Cluster) {
+				client, tenant, lagging := isolateFollower(c)
+				putValues(client, tenant, backlogBytes)
+				c.Sleep(2 * time.Second)
+				defer startReads(c, tenant)()
+				currentLink, laggingLink := c.GetLink(c.Nodes[0], c.Nodes[1]), c.GetLink(c.Nodes[0], lagging)
+				currentLink.Delay = test.delay
+				for _, delay := range test.commitDelays {
+					currentLink.BulkByteTime = delay / valueBytes
+					require.True(c, client.Write(tenant, "probe", Write{PaddingBytes: valueBytes}).IsServed())
+				}
+				c.HealNetwork()
+				currentLink.Delay, laggingLink.Delay = test.delay, test.returningDelay
+				c.WaitUntil("the backlog has started", func() bool { return laggingLink.SentBytes > 2<<20 })
+				c.Sleep(time.Second)
+				require.Equal(c, test.isPaced, laggingLink.SentBytes < backlogBytes*2/3, "%d bytes are sent", laggingLink.SentBytes)
+			})
+		})
+	}
+}
+
 // The writes exceed the lowest rate of a backlog.
 func TestPacedFollowerCatchesUpWithHeavyWrites(t *testing.T) {
 	runScenarioWithSeeds(t, 1, retainingConfig, func(c *Cluster) {
