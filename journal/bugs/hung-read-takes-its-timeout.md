@@ -13,7 +13,11 @@ The silent node did not return when another one stopped. With that repaired, it 
 
 Another independent model then showed that a degraded node still took follower reads, which stalled a backup. It refuses them now: `TestNodeWithAHungReadRefusesFollowerReads`.
 
-**Open.** A degraded leader hands over only to a successor with a fast disk. `TestLeaderWithAHungReadTransfersBesideSlowDisks` is expected to fail. A condition of its own for a hung read was not built.
+**Slow successors.** That model also showed that a degraded leader transfers only to a fast successor: with syncs of 400 ms on all nodes, 12 of 12 gets failed. A hung read is now a condition of its own,
+which accepts any eligible voter once no merge is in progress. None of the 12 gets failed then, also beside one slow peer and one stopped peer.
+The heartbeat carries the condition, because two nodes with hung reads would otherwise exchange their leaderships without end. So it needs cluster version 5, and before that the node is only degraded.
+The flag of a stopping node was not reused, because it also prevents campaigns and makes shards count as under-replicated.
+The tests are `TestLeaderWithAHungReadTransfersBesideSlowDisks` and `TestLeaderWithAHungReadTransfersOnlyToANodeWithoutOne`. The cost is that an overloaded successor gets the leaderships too.
 
 **Options.** Timing whole gets or scans would make a node count as stalled when its disk is only busy.
 

@@ -60,7 +60,7 @@ A *marked* test is [expected to fail](../../docs/testing.md#known-issues). The [
 | A slow follower queues the entries of all its leaders | [Fixed](../bugs/slow-follower-queues-all-entries.md) | `TestSlowWorkerQueuesABoundedSizeOfEntries` |
 | Four stalled tenants block a Node.js client | [Fixed](../bugs/stalled-tenants-block-nodejs-client.md) | `TestNodeJSCallQueue` |
 | A Node.js call waits without a bound under sustained overload | Not a bug | It waits behind the program's own calls, and only while those complete, so that a burst succeeds. In an outage it fails: `TestNodeJSCallQueue` |
-| A read that hangs in a file takes its whole timeout | [Partly fixed](../bugs/hung-read-takes-its-timeout.md) | `TestHungReadCountsAsAStall` |
+| A read that hangs in a file takes its whole timeout | [Fixed](../bugs/hung-read-takes-its-timeout.md) | `TestHungReadCountsAsAStall`, `TestLeaderWithAHungReadTransfersBesideSlowDisks` |
 | Raft snapshots take the last free space, and the node exits | [Fixed](../bugs/snapshots-exhaust-disk.md) | `TestSnapshotReservesSpaceBeforeItWrites`, `TestCompactionFailsIfItsBlobFileDoesNotFit` |
 | The catalog's entries have no floor of free space | [Fixed](../bugs/catalog-exhausts-disk.md) | `TestCatalogRefusesAdditionsWithoutSpaceForDeletes` |
 | The log's replay needs the reserve, which another program has taken | [Reproduced, and no fix found](../measurements/suspected-crashes.md#the-replay-on-a-filled-volume) | The replayed writes need space that the volume does not have. The node exits with that cause, and starts with all its data once there is space |

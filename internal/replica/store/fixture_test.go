@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -41,6 +42,8 @@ type storeFixture struct {
 	// livePeers send heartbeats during advanceTime.
 	livePeers       map[keyspace.NodeID]lease.RunHistory
 	bootMemoryFault errorfs.Toggle
+	// hasGuardedVersion raises the cluster version from 4 to 5.
+	hasGuardedVersion atomic.Bool
 
 	// mutex is held by the test except in runUnlocked, and guards the remaining fields.
 	mutex            sync.Mutex
@@ -72,6 +75,9 @@ func runWithEngineFS(t *testing.T, engineFS vfs.FS, test func(*storeFixture)) {
 			Node: 1, Engine: engine, Log: log, Runtime: task.System{}, Network: f, Membership: f, Controller: f, Logger: logger,
 			WorkerCount: 1, MaxClockSkew: time.Second, GCInterval: time.Second, IsIdentityNew: true, Space: diskspace.New(engineFS, ""),
 			VersionGate: func() clusterversion.State {
+				if f.hasGuardedVersion.Load() {
+					return clusterversion.State{Required: clusterversion.Guarded, Active: clusterversion.Guarded}
+				}
 				return clusterversion.State{Required: clusterversion.Extended, Active: clusterversion.Extended}
 			},
 			BootMemory: bootmemory.NewFile(errorfs.Wrap(vfs.NewMem(), &f.bootMemoryFault), "", "token"), OnFatal: f.recordFailure,

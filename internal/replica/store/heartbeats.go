@@ -120,7 +120,7 @@ func (h *heartbeats) makeHeartbeat(to keyspace.NodeID, kind heartbeatKind) *wire
 	heartbeat.IsCatchingUp, heartbeat.IsOverloaded = !s.hasCaughtUp.Load(), s.wasOverloaded(now.Monotonic)
 	syncLatency := s.getDiskLatency(now)
 	heartbeat.SyncLatency, heartbeat.DiskSlow, heartbeat.DiskFull = int64(syncLatency), syncLatency > lease.MaxFastSyncLatency, s.config.Space.IsFull()
-	heartbeat.DiskExhausted = s.config.Space.IsExhausted()
+	heartbeat.DiskExhausted, heartbeat.HasHungRead = s.config.Space.IsExhausted(), s.reportsHungRead()
 	status := s.health.getStatus()
 	heartbeat.Delay, heartbeat.Jitter, heartbeat.IsDegraded = int64(status.Delay), int64(status.Jitter), status.IsDegraded()
 	if len(heartbeat.Runs) > 0 && s.config.ExitToken != nil {

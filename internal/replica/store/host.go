@@ -31,6 +31,7 @@ func (s *Store) readConditions() consensus.Conditions {
 		IsDiskStalled:       s.syncer.getSyncAge(now) > diskStallTimeout,
 		IsDegraded:          s.health.getStatus().IsDegraded(),
 		LeaderTransferShare: s.health.getStatus().LeaderTransferShare,
+		HasHungRead:         s.reportsHungRead(),
 		IsOverloaded:        s.isOverloaded.Load(),
 		IsDraining:          s.isDraining.Load(),
 		IsDiskFull:          s.config.Space.IsFull(),

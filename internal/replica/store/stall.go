@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/base/clusterversion"
 	"github.com/driftproof/driftproof/internal/base/hlc"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -29,6 +30,11 @@ func (s *Store) tickReads(now time.Duration) {
 	} else if m.age >= readHangTimeout && m.hungAt.CompareAndSwap(0, int64(now)) {
 		s.config.Logger.Warn("a read of a file has not returned", "duration", m.age)
 	}
+}
+
+// reportsHungRead is false until all peers report theirs, since a successor may have one too.
+func (s *Store) reportsHungRead() bool {
+	return s.readMonitor.hungAt.Load() != 0 && s.config.VersionGate.IsActive(clusterversion.Guarded)
 }
 
 // getDiskLatency returns the one measure by which members judge this disk.

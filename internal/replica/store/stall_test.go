@@ -85,12 +85,17 @@ func TestHungReadCountsAsAStall(t *testing.T) {
 		require.True(f, conditions.IsDegraded && conditions.LeaderTransferShare == 1, "the leaderships stay")
 		require.True(f, heartbeat.GetIsDegraded(), "the node takes leaderships, or no longer completes a majority")
 		require.Less(f, time.Duration(heartbeat.SyncLatency), lease.MaxFastSyncLatency, "elections wait for the read")
+		require.False(f, conditions.HasHungRead || heartbeat.HasHungRead, "cluster version 4 has no such report")
+		f.hasGuardedVersion.Store(true)
+		require.True(f, f.store.readConditions().HasHungRead, "the leaderships stay beside slow peers")
+		require.True(f, f.store.heartbeats.makeHeartbeat(2, heartbeatReply).HasHungRead, "another node with a hung read returns the leaderships")
 
 		isResumed.Store(true)
 		f.advanceTime()
 		require.True(f, isFinished.Load())
 		require.Zero(f, f.store.GetLatestStall())
 		require.False(f, f.store.heartbeats.makeHeartbeat(2, heartbeatReply).IsDegraded)
+		require.False(f, f.store.readConditions().HasHungRead)
 	})
 }
 
