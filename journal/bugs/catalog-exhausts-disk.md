@@ -16,6 +16,10 @@ The floor of puts would refuse the snapshot of an export on every full cluster.
 
 **Tests.** `TestCatalogRefusesAdditionsWithoutSpaceForDeletes`, `TestFullCatalogRefusesOnlyTheSnapshotsOfTenantsTokens`, `TestEntryWithoutDataKeepsAFullFollowerCurrent`. The same node now refused 29,578 creations in 100 s, and kept running.
 
-**Cost.** Below the floor of deletes, an export with a tenant's token cannot create its snapshot. The cluster's own records, an operator's snapshots and the changes that can free space have no floor. Nor has a follower beside a majority with space, which can therefore still exit.
+**Cost.** Below the floor of deletes, an export with a tenant's token cannot create its snapshot. The cluster's own records, an operator's snapshots, the changes of the balancing and those that can free space have no floor. Nor has a follower beside a majority with space, which can therefore still exit.
 
-**Open.** An independent model used a node's last 8 MiB with 1,677 changes of a retention. A lower floor for those would refuse the change that frees space to a node that has only its ballast. `TestFullCatalogRefusesRepeatedChangesOfARetention` is expected to fail.
+**Changes of a retention.** An independent model used a node's last 8 MiB with 1,677 of them. Most of that was [the log](idle-log-exhausts-disk.md), which now shrinks. The catalog also refuses those that do not lower a retention, since only the others can free space.
+A lower floor for all of them would refuse the one that an operator needs. The tests are `TestFullCatalogRefusesRepeatedChangesOfARetention` and `TestFullCatalogOnlyLowersARetention`.
+
+**Open.** Each change without a floor still stores about 150 bytes. With 8 MiB free at first, a sole node took 54,522 snapshots by an operator, and a full follower 124,888 changes of a retention. Both kept running, and then revoked a token, lowered the retention and deleted a tenant.
+By extrapolation, about 400,000 use up both ballasts. A last floor was not built: on the leader it protects no follower without a new field of the heartbeat, and on a follower it failed as above. `TestFullCatalogRefusesRepeatedSnapshotsOfAnOperator` is expected to fail.

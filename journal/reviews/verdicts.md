@@ -62,8 +62,9 @@ A *marked* test is [expected to fail](../../docs/testing.md#known-issues). The [
 | A Node.js call waits without a bound under sustained overload | Not a bug | It waits behind the program's own calls, and only while those complete, so that a burst succeeds. In an outage it fails: `TestNodeJSCallQueue` |
 | A read that hangs in a file takes its whole timeout | [Fixed](../bugs/hung-read-takes-its-timeout.md) | `TestHungReadCountsAsAStall`, `TestLeaderWithAHungReadTransfersBesideSlowDisks` |
 | Raft snapshots take the last free space, and the node exits | [Fixed](../bugs/snapshots-exhaust-disk.md) | `TestSnapshotReservesSpaceBeforeItWrites`, `TestCompactionFailsIfItsBlobFileDoesNotFit` |
-| The catalog's entries have no floor of free space | [Fixed](../bugs/catalog-exhausts-disk.md) | `TestCatalogRefusesAdditionsWithoutSpaceForDeletes` |
-| The log's replay needs the reserve, which another program has taken | [Reproduced, and no fix found](../measurements/suspected-crashes.md#the-replay-on-a-filled-volume) | The replayed writes need space that the volume does not have. The node exits with that cause, and starts with all its data once there is space |
+| The catalog's entries have no floor of free space | [Partly fixed](../bugs/catalog-exhausts-disk.md) | `TestCatalogRefusesAdditionsWithoutSpaceForDeletes`, `TestFullCatalogOnlyLowersARetention`. An operator's snapshots still have none |
+| The log of an idle node takes the last free space | [Fixed](../bugs/idle-log-exhausts-disk.md) | `TestIdleLogFitsBelowTheLastFloor` |
+| The log's replay needs the reserve, which another program has taken | [Reproduced, and no fix found](../measurements/suspected-crashes.md#the-replay-on-a-filled-volume) | The replayed writes need space that the volume does not have. The node exits with that cause, and starts with all its data once there is space, as the runbook says |
 | A killed node exceeds its memory when it starts | [Not reproduced](../measurements/suspected-crashes.md#memory) | At most 204 MiB at `--memory 256MiB`, in 15 starts. No real cgroup limit was tried |
 | Lock records have no budget on a node | [Not reproduced](../measurements/suspected-crashes.md#memory) | Only the transactions that were admitted when their primary shard failed keep locks |
 | Large requests exceed `--memory 256MiB` | [Not reproduced](../measurements/suspected-crashes.md#memory) | At most 245 MiB |

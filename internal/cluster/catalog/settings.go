@@ -50,8 +50,7 @@ func (c *Catalog) ChangeSettings(ctx context.Context, origin Origin, request *wi
 			return wire.Errorf(wire.Code_CODE_CONDITION_FAILED,
 				"no retention or limit can be changed during a restore, which sets them and stops cleanup; if the restore was interrupted, repeat its command")
 		}
-		// A change of a retention can free space.
-		if err := c.config.CheckSpace(); err != nil && (request.GetLimit() != nil || request.GetLimits() != nil) {
+		if err := c.config.CheckSpace(); err != nil && !t.isPermittedWithoutSpace(request) {
 			return err
 		}
 		if err := t.checkTenantPrecedes(origin, request); err != nil {
@@ -93,6 +92,19 @@ func (c *Catalog) ChangeSettings(ctx context.Context, origin Origin, request *wi
 		c.config.Logger.Info("the retention was raised", "previous_retention", previousRetention.String(), "retention", retention.String())
 	}
 	return err
+}
+
+// isPermittedWithoutSpace reports whether request can free space, or is a restore's change of a retention (S12).
+func (t *transaction) isPermittedWithoutSpace(request *wire.ChangeSettingsRequest) bool {
+	switch change := request.Change.(type) {
+	case *wire.ChangeSettingsRequest_RetentionNs:
+		return request.IsFromRestore || change.RetentionNs < t.getSettings().RetentionNs
+	case *wire.ChangeSettingsRequest_TenantRetention:
+		settings := t.getSettings()
+		index, isFound := findTenantRetention(settings, change.TenantRetention.GetTenantId())
+		return request.IsFromRestore || (isFound && change.TenantRetention.GetRetentionNs() < settings.TenantRetentions[index].RetentionNs)
+	}
+	return request.GetLimit() == nil && request.GetLimits() == nil
 }
 
 // getSettings returns the stored settings or, before the first controller has stored them, the initial ones with version 0.

@@ -91,3 +91,20 @@ func TestTenantRetentionNeedsClusterVersion4(t *testing.T) {
 		require.ErrorContains(f, f.setTenantRetention(f.createTenant("acme").Id, time.Hour, false), "needs cluster version 4")
 	})
 }
+
+func TestFullCatalogOnlyLowersARetention(t *testing.T) {
+	runAtVersion(t, clusterversion.Extended, func(f *fixture) {
+		tenant, other := f.createTenant("acme"), f.createTenant("other")
+		require.NoError(f, f.setRetention(f.newOrigin(), time.Hour))
+		require.NoError(f, f.setTenantRetention(tenant.Id, 3*time.Hour, false))
+		f.spaceErr = wire.Errorf(wire.Code_CODE_DISK_FULL, "full")
+		for _, increase := range []time.Duration{0, time.Hour} {
+			requireCode(f, wire.Code_CODE_DISK_FULL, f.setRetention(f.newOrigin(), time.Hour+increase))
+			requireCode(f, wire.Code_CODE_DISK_FULL, f.setTenantRetention(tenant.Id, 3*time.Hour+increase, true))
+			requireCode(f, wire.Code_CODE_DISK_FULL, f.setTenantRetention(other.Id, increase, true))
+		}
+		require.NoError(f, f.setRetention(f.newOrigin(), time.Minute))
+		require.NoError(f, f.setTenantRetention(tenant.Id, 2*time.Hour, true))
+		require.NoError(f, f.setTenantRetention(tenant.Id, 0, true))
+	})
+}

@@ -316,13 +316,13 @@ func (n *Node) monitorDisk(ctx context.Context) error {
 		if err := n.space.Sample(); err != nil {
 			return fmt.Errorf("read the free space of %s: %w", n.config.DataDirectory, err)
 		}
+		if err := n.adjustBallast(wasFull); err != nil {
+			return fmt.Errorf("adjust the ballast in %s: %w", n.config.DataDirectory, err)
+		}
 		if usage := n.space.GetUsage(); n.space.IsFull() != wasFull {
 			message := "the disk is nearly full"
 			if wasFull {
 				message = "the disk has space again"
-				if err := n.directory.AdjustBallast(); err != nil {
-					return fmt.Errorf("allocate the ballast in %s: %w", n.config.DataDirectory, err)
-				}
 			}
 			n.config.Logger.Warn(message, "available_bytes", usage.AvailableBytes, "reserve_bytes", usage.ReserveBytes())
 		}
@@ -330,6 +330,15 @@ func (n *Node) monitorDisk(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+// adjustBallast spends the ballast of the next start only if the engine would otherwise stop all commits, since its compactions do not fit.
+func (n *Node) adjustBallast(wasFull bool) error {
+	isFull, current := n.space.IsFull(), n.current.Load()
+	if (wasFull && !isFull) || (isFull && current != nil && current.engine.IsNearWriteStall()) {
+		return n.directory.AdjustBallast()
+	}
+	return n.directory.ReleaseRunningBallast(n.space.GetUsage())
 }
 
 // memberCaller sends nothing before the node has a cluster, so the router cannot learn another one first.

@@ -3,6 +3,7 @@ package core_test
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"log/slog"
 	"strings"
 	"sync/atomic"
@@ -50,6 +51,7 @@ type testNode struct {
 	runError error
 	// peerHandler is that of the last identity.
 	peerHandler atomic.Pointer[core.PeerHandler]
+	engine      atomic.Pointer[mvcc.Engine]
 }
 
 func startNode(t *testing.T, fileSystem vfs.FS) *testNode {
@@ -70,8 +72,9 @@ func startNode(t *testing.T, fileSystem vfs.FS) *testNode {
 			n.peerHandler.Store(&config.Handler)
 			return peerlessNetwork{}
 		},
-		Exchanger: peerlessNetwork{},
-		Logger:    slog.New(slog.DiscardHandler),
+		OnStoreOpen: func(components core.Components) { n.engine.Store(components.Engine) },
+		Exchanger:   peerlessNetwork{},
+		Logger:      slog.New(slog.DiscardHandler),
 	})
 	require.NoError(t, err)
 	go func() {
@@ -159,6 +162,32 @@ func TestLogSegmentsFitIntoTheReserveOfASmallVolume(t *testing.T) {
 	stats := n.ReadStats()
 	require.Positive(t, stats.LogBytes)
 	require.LessOrEqual(t, uint64(stats.LogBytes), stats.ReserveBytes()/8)
+}
+
+// No compaction fits below the last floor, so each flush deepens level 0, until Pebble stops all commits.
+func TestNodeReleasesItsLastBallastBeforeAWriteStall(t *testing.T) {
+	const totalBytes = 8 << 30
+	memory := vfs.NewMem()
+	memory.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: totalBytes, AvailBytes: totalBytes})
+	n := startNode(t, memory).initialize()
+	require.Equal(t, wire.Code_CODE_OK, n.execute(wire.Operation_OPERATION_PUT))
+	isDeleted := func(name string) bool {
+		_, err := memory.Stat("/data/" + name)
+		return errors.Is(err, fs.ErrNotExist)
+	}
+	memory.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: totalBytes, AvailBytes: 8 << 20})
+	require.Eventually(t, func() bool { return isDeleted("BALLAST.running") }, testTimeout, 10*time.Millisecond)
+	require.False(t, isDeleted("BALLAST"))
+
+	engine := n.engine.Load()
+	for !engine.IsNearWriteStall() {
+		change := &wire.ChangeSettingsRequest{Change: &wire.ChangeSettingsRequest_BalancingPaused{}}
+		_, err := n.Router().Control(n.ctx, &wire.ControlRequest{Operation: &wire.ControlRequest_ChangeSettings{ChangeSettings: change}})
+		require.NoError(t, err)
+		require.NoError(t, engine.Flush())
+		engine.SamplePendingWork()
+	}
+	require.Eventually(t, func() bool { return isDeleted("BALLAST") }, testTimeout, 10*time.Millisecond)
 }
 
 func TestFailedSyncStopsNode(t *testing.T) {

@@ -94,7 +94,9 @@ func (t *logTruncator) truncateIfDue() error {
 	// The log's own size counts as free, or the limit would fall as the log grows.
 	freeBytes := min(t.space.GetUsage().GetFreeBytes(diskspace.Optional), math.MaxInt64/2)
 	maxBytes := min(logRetainFactor*t.keepBytes, max((int64(freeBytes)+t.log.Size())/logSpaceDivisor, 2*t.keepBytes))
-	waitsForFollowers := t.log.Size() < maxBytes
+	divisor := t.space.GetUsage().GetSegmentDivisor()
+	t.log.SetSegmentDivisor(divisor)
+	waitsForFollowers := t.log.Size() < maxBytes && divisor == 1
 	keepBytes := maxBytes / 2 // The followers that are less far behind can still catch up.
 	switch awaitsPeer := t.awaitsPeer.Load(); {
 	case awaitsPeer && waitsForFollowers:
@@ -133,9 +135,9 @@ func (t *logTruncator) getRetainIndex(replica *shard.Replica) uint64 {
 	return replica.Member.RetainIndex()
 }
 
-// flushIfBlocked flushes an idle engine. A busy one flushes often enough by itself.
+// flushIfBlocked flushes an idle engine. A busy one flushes often enough by itself. A log with smaller segments waits less.
 func (t *logTruncator) flushIfBlocked() error {
-	if t.blockedCount.Load() < maxBlockedCount {
+	if t.blockedCount.Load()*t.space.GetUsage().GetSegmentDivisor() < maxBlockedCount {
 		return nil
 	}
 	t.blockedCount.Store(0)

@@ -157,7 +157,7 @@ func (s *Store) CheckCatalogSpace() error {
 	}
 	switch descriptor := replica.Status().Descriptor; {
 	case slices.ContainsFunc(descriptor.Replicas, isExhausted) && !descriptor.HasQuorum(hasSpace):
-		return wire.Errorf(wire.Code_CODE_DISK_FULL, "the catalog needs a replica whose disk is nearly full; the deletion of a tenant or a snapshot still works")
+		return wire.Errorf(wire.Code_CODE_DISK_FULL, "the catalog needs a replica whose disk is nearly full; the deletion of a tenant or a snapshot still works, and so does a lower retention")
 	case s.config.Space.IsExhausted(): // The leadership will move.
 		return wire.Errorf(wire.Code_CODE_UNAVAILABLE, "the disk of the catalog's leader is nearly full")
 	}

@@ -2,6 +2,7 @@
 //
 //	LOCK             held by the running process
 //	BALLAST          disk space for a start on a full volume
+//	BALLAST.running  disk space for a running node whose volume has become full
 //	identity         disk token, start count, cluster ID, node ID, address, bootstrap plan, cluster version
 //	addresses        the address book, which is only a hint
 //	absent-nodes     the IDs of the nodes that are lost or inactive

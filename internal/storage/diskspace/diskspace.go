@@ -17,9 +17,9 @@ const (
 	// SampleInterval is the time between two calls of Allocator.Sample.
 	SampleInterval = 250 * time.Millisecond
 	// An allocation counts copyCount times, for the log and for the engine, until pendingSampleCount samples have passed.
-	copyCount, pendingSampleCount    = 2, 4
-	minReserveBytes, maxReserveBytes = 1 << 30, 16 << 30
-	maxSegmentBytes                  = 16 << 20
+	copyCount, pendingSampleCount      = 2, 4
+	minReserveBytes, maxReserveBytes   = 1 << 30, 16 << 30
+	maxSegmentBytes, maxSegmentDivisor = 16 << 20, 16
 )
 
 // ErrNoSpace ends work that would pass the floor of its class.
@@ -55,6 +55,16 @@ func (u Usage) ReserveBytes() uint64 {
 // GetSegmentBytes returns the size of a log segment, which is also the floor of Cleanup, or 0 on a volume without a capacity.
 // The log frees only whole segments, and takes the entries that a majority needs below all floors. So a few segments must fit below that of Deletion.
 func (u Usage) GetSegmentBytes() uint64 { return min(u.ReserveBytes()/16, maxSegmentBytes) }
+
+// GetSegmentDivisor returns the power of two by which the log divides its segments, so that two more fit above the floor of Cleanup.
+// The log cannot stop at a floor: even an idle node syncs its peer record ten times a second.
+func (u Usage) GetSegmentDivisor() int64 {
+	divisor := uint64(1)
+	for divisor < maxSegmentDivisor && 2*u.GetSegmentBytes()/divisor > u.GetFreeBytes(Cleanup) {
+		divisor *= 2
+	}
+	return int64(divisor)
+}
 
 // GetFreeBytes returns the space above the floor of class. It is unlimited on a volume without a capacity.
 func (u Usage) GetFreeBytes(class Class) uint64 {

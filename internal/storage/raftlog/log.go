@@ -80,17 +80,18 @@ type Options struct {
 // must not overlap. After an I/O error or a checksum mismatch, those four only
 // return that error.
 type Log struct {
-	fs           vfs.FS
-	directory    string
-	segmentBytes int64
-	valueFiles   *valuefile.Store
-	abort        func(error)
+	fs              vfs.FS
+	directory       string
+	maxSegmentBytes int64
+	valueFiles      *valuefile.Store
+	abort           func(error)
 
 	syncedSequence atomic.Uint64 // syncedSequence < pending.sequence
 	syncedPosition atomic.Int64  // everything below can be read from the segments
 	size           atomic.Int64
 
 	// Only the caller of Sync, Truncate and Close uses these.
+	segmentBytes  int64 // segmentBytes <= maxSegmentBytes
 	directoryLock io.Closer
 	manifestFile  vfs.File
 	spares        []*segment // files for the next segments, numbered consecutively after the active segment
@@ -124,13 +125,14 @@ func Open(directory string, options Options) (*Log, error) {
 		return nil, fmt.Errorf("raft log SegmentBytes is %d, must not be negative", options.SegmentBytes)
 	}
 	l := &Log{
-		fs:           cmp.Or(options.FS, vfs.Default),
-		directory:    directory,
-		segmentBytes: roundUp(cmp.Or(options.SegmentBytes, DefaultSegmentBytes), blockBytes),
-		valueFiles:   options.ValueFiles,
-		abort:        options.Abort,
-		groups:       map[GroupID]*Group{},
+		fs:              cmp.Or(options.FS, vfs.Default),
+		directory:       directory,
+		maxSegmentBytes: roundUp(cmp.Or(options.SegmentBytes, DefaultSegmentBytes), blockBytes),
+		valueFiles:      options.ValueFiles,
+		abort:           options.Abort,
+		groups:          map[GroupID]*Group{},
 	}
+	l.SetSegmentDivisor(1)
 	err := l.load(cmp.Or(options.Logger, slog.Default()))
 	if err == nil {
 		err = l.offerRecoveredValues()
@@ -295,7 +297,7 @@ func (l *Log) Sync() (Sequence, error) {
 }
 
 func (l *Log) writeFrame(padded *frame) error {
-	if last := len(l.segments) - 1; last < 0 || l.segments[last].usedBytes+int64(len(padded.data)) > l.segments[last].fileBytes {
+	if last := len(l.segments) - 1; last < 0 || l.segments[last].usedBytes+int64(len(padded.data)) > l.getCapacityBytes(l.segments[last]) {
 		if err := l.switchSegment(padded); err != nil {
 			return err
 		}

@@ -148,6 +148,7 @@ func (m *modelMachine) write() (err error) {
 		}
 	}
 	if rapid.Bool().Draw(m.t, "truncate") {
+		m.log.SetSegmentDivisor(rapid.SampledFrom([]int64{1, 1, 1, 2, 16}).Draw(m.t, "segment divisor"))
 		limit := func(id GroupID) uint64 { return m.current.groups[id].state.Commit }
 		_, err = m.log.Truncate(limit, rapid.Int64Range(0, 3).Draw(m.t, "kept segments")*modelSegmentBytes)
 	}

@@ -103,6 +103,14 @@ func (s *segment) readPayload(start, end position) ([]byte, error) {
 	return appendPayload(data[:0], data)[(start-s.start)%sectorPayloadBytes:][:end-start], nil
 }
 
+// SetSegmentDivisor divides Options.SegmentBytes by divisor, for the active segment too. It must not overlap Sync.
+// While divisor > 1, Truncate ignores keepBytes and keeps one closed segment, so the log shrinks to three small files.
+func (l *Log) SetSegmentDivisor(divisor int64) {
+	l.segmentBytes = roundUp(l.maxSegmentBytes/divisor, blockBytes)
+}
+
+func (l *Log) getCapacityBytes(active *segment) int64 { return min(active.fileBytes, l.segmentBytes) }
+
 func (l *Log) getSegmentPath(number uint64) string {
 	return l.fs.PathJoin(l.directory, formatSegmentName(number))
 }

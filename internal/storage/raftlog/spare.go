@@ -21,7 +21,7 @@ func (l *Log) PrepareSpare() (needsSync bool, err error) {
 	if err := l.recordError(nil); err != nil {
 		return false, err
 	}
-	if count := len(l.segments); count > 0 && 2*l.segments[count-1].usedBytes >= l.segments[count-1].fileBytes {
+	if count := len(l.segments); count > 0 && 2*l.segments[count-1].usedBytes >= l.getCapacityBytes(l.segments[count-1]) {
 		if err := l.recordError(l.provideSpare()); err != nil {
 			return false, err
 		}

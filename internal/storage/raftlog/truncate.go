@@ -53,6 +53,9 @@ func (l *Log) Truncate(limit func(GroupID) uint64, keepBytes int64) (blocked boo
 }
 
 func (l *Log) countExcessSegments(keepBytes int64) int {
+	if l.segmentBytes < l.maxSegmentBytes {
+		return max(len(l.segments)-2, 0)
+	}
 	for count := len(l.segments) - 1; count > 0; count-- {
 		if keepBytes -= l.segments[count-1].fileBytes; keepBytes < 0 {
 			return count

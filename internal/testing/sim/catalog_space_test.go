@@ -56,6 +56,22 @@ func TestFullCatalogRefusesRepeatedChangesOfARetention(t *testing.T) {
 			change := &wire.ChangeSettingsRequest_RetentionNs{RetentionNs: int64(c.config.Retention + time.Duration(count))}
 			err = client.session.ChangeSettings(t.Context(), &wire.ChangeSettingsRequest{Change: change})
 		}
-		require.Equal(knownissue.ExpectFailure(t), wire.Code_CODE_DISK_FULL, wire.CodeOf(err), "%v", err)
+		require.Equal(c, wire.Code_CODE_DISK_FULL, wire.CodeOf(err), "%v", err)
+	})
+}
+
+// An operator needs snapshots for an export, so they have no floor. Each stores a result, even if it expires at once.
+func TestFullCatalogRefusesRepeatedSnapshotsOfAnOperator(t *testing.T) {
+	const reserveBytes = 10 << 20
+	runScenarioWithSeeds(t, 1, retainingConfig, func(c *Cluster) {
+		client, tenant, _ := createTenantWithKey(c)
+		for _, node := range c.Nodes {
+			defer reportFreeSpace(node, 16<<10, reserveBytes)()
+		}
+		code := wire.Code_CODE_OK
+		for count := 0; count < 200 && code == wire.Code_CODE_OK; count++ {
+			code = client.CreateSnapshot(tenant, time.Second, 0).Code
+		}
+		require.Equal(knownissue.ExpectFailure(t), wire.Code_CODE_DISK_FULL, code)
 	})
 }

@@ -1,0 +1,34 @@
+# The log of an idle node used the last free space
+
+**Found by** an independent model, once. It then repeated on a sole node and on a follower.
+
+**Symptom.** A node with 8 MiB free on 5 GiB lost 40 KiB a second without any client, and exited after three minutes with `no space left on device`.
+
+**Cause.** A node syncs its peer record ten times a second, and each sync takes a block of 4 KiB. The log grows to three segments, or 48 MiB, before it recycles one, and their files are sparse.
+That is more than the last floor of 16 MiB, and more than the ballast that a start frees.
+
+**Fix.** The log halves its segments, down to a sixteenth, until two fit above the floor of `Cleanup`. It then keeps one closed segment, waits for no follower, and asks for a flush sooner. The format is unchanged.
+
+A small log is not enough by itself. No compaction runs below that floor, so each flush deepens level 0, and Pebble stops all commits at 100 sublevels. A node at 12 MiB added one table in 45 s, and one in 5 s under a flood of snapshots.
+So a running node deletes a second ballast once less than its size is free. At 50 sublevels it deletes the ballast of the next start too, which is what an exit and a restart would do.
+
+| Option, rejected on paper | Why not |
+| --- | --- |
+| A running node deletes the only ballast at once | A program that is still writing takes that space, and the next start has none |
+| Stop the peer record below a floor | The node would grant no ceiling, so a full majority could not delete a tenant |
+| Preallocate the log's three segments | It takes as much space, and does not help a node that has started with only its ballast |
+| The floor of `Cleanup` shrinks with the segments | It then recedes from every writer, until nothing is left for a flush |
+
+**Measured** on real processes and ext4 volumes of 5 GiB, one run each.
+
+| Run | Before | After |
+| --- | --- | --- |
+| An idle follower with 8 MiB free | Exit after 3 minutes | 27 to 38 MiB free for 17 minutes |
+| An idle sole node with 1 MiB free | | 24 to 31 MiB free for 17 minutes |
+| A sole node with 8 MiB free, and changes of a retention | Exit after 1,844 | 13,797 refused, and the node runs |
+| Another program takes both the free space and the first ballast, except for 15 MiB, and an operator creates snapshots | | 50 tables after 25,027 snapshots. Then 2 tables and 37 MiB free, without a failed request |
+
+**Tests.** `TestIdleLogFitsBelowTheLastFloor`, `TestRunningNodeReleasesOnlyItsOwnBallast`, `TestNodeReleasesItsLastBallastBeforeAWriteStall`. The log's model test now changes the divisor between crashes.
+
+**Cost.** Up to 32 MiB more of each volume. With under 48 MiB free, a node keeps as little as 25 s of idle log, so a peer that was down for longer can need a Raft snapshot from it.
+A program that writes slowly can take both ballasts, and the node then starts only after space has been freed. A sync has one more comparison.
