@@ -68,7 +68,8 @@ type connection struct {
 	waitingCount int
 	queue        []*encodedBatch
 	coalescing   coalescing
-	// queueSpace is not nil while calls wait for the queue to shrink, and is closed to unblock them.
+	// queueSpace has capacity 1, and unblocks one of the calls that wait for the queue to shrink. That one unblocks the next.
+	// Unblocking all of them for each batch would keep the mutex from the reader and the writer.
 	queueSpace chan struct{}
 	// sentID <= lastID. A request with an ID above sentID is still in queue. ID 0 is a ping that is not timed.
 	lastID, sentID uint64
@@ -88,7 +89,7 @@ type connection struct {
 }
 
 func newConnection(address string, config Config) *connection {
-	c := &connection{address: address, config: config, calls: map[uint64]*call{}, watchdogSignal: make(chan struct{}, 1)}
+	c := &connection{address: address, config: config, calls: map[uint64]*call{}, watchdogSignal: make(chan struct{}, 1), queueSpace: make(chan struct{}, 1)}
 	c.callPool.New = func() any { return &call{result: make(chan callResult, 1)} }
 	if config.Dialer.Connect == nil {
 		c.config.Dialer.Connect = dialWithoutLinger
@@ -135,7 +136,8 @@ func (c *connection) enqueueCall(ctx context.Context, request *wire.Request, pen
 	timeout := request.GetTimeout()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if len(c.queue) >= maxQueuedBatches {
+	if c.isQueueFull() {
+		defer c.releaseQueueSpace()
 		if timeout, err = c.awaitQueueSpace(ctx, timeout); err != nil {
 			return nil, err
 		}
@@ -165,19 +167,20 @@ func (c *connection) enqueueCall(ctx context.Context, request *wire.Request, pen
 	return nil, nil
 }
 
+// isQueueFull lets the last batch fill by half, or each batch of a full queue would have only one request. It requires c.mutex.
+func (c *connection) isQueueFull() bool {
+	return len(c.queue) > maxQueuedBatches || (len(c.queue) == maxQueuedBatches && len(c.queue[maxQueuedBatches-1].data) >= maxBatchBytes/2)
+}
+
 // awaitQueueSpace requires c.mutex and releases it while waiting. It returns what is left of timeout.
 func (c *connection) awaitQueueSpace(ctx context.Context, timeout time.Duration) (time.Duration, error) {
 	deadline := time.Now().Add(timeout)
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	for len(c.queue) >= maxQueuedBatches && ctx.Err() == nil {
-		if c.queueSpace == nil {
-			c.queueSpace = make(chan struct{})
-		}
-		space := c.queueSpace
+	for c.isQueueFull() && ctx.Err() == nil {
 		c.mutex.Unlock()
 		select {
-		case <-space:
+		case <-c.queueSpace:
 		case <-ctx.Done():
 		}
 		c.mutex.Lock()
@@ -190,9 +193,8 @@ func (c *connection) awaitQueueSpace(ctx context.Context, timeout time.Duration)
 
 // releaseQueueSpace requires c.mutex.
 func (c *connection) releaseQueueSpace() {
-	if c.queueSpace != nil {
-		close(c.queueSpace)
-		c.queueSpace = nil
+	if !c.isQueueFull() {
+		notify(c.queueSpace)
 	}
 }
 
