@@ -11,12 +11,17 @@ The delay must exceed what remains of the retention at the repeat. At the defaul
 
 | Option | Assessment |
 | --- | --- |
-| A repeat whose first attempt is above the result stores a marker under the hash of its ID, at a new timestamp. A keyed write without a live result is refused if its first attempt is below that marker | The marker outlasts the first attempt, which `model/late_attempt.pml` checks with the mutant `NO_REPEAT_MARKER`. It has the form of a failed attempt's record, so the previous release stores it too |
+| An answered repeat stores a marker under the hash of its ID, at a new timestamp. A keyed write without a live result is refused if its first attempt is below that marker | The marker outlasts the first attempt, which `model/late_attempt.pml` checks with the mutant `NO_REPEAT_MARKER`. It has the form of a failed attempt's record, so the previous release stores it too |
 | Keep retry records for twice the retention | It doubles their space, and a tenant's retention can change |
 | Refuse every first attempt up to the repeat's once the result is gone | It refuses unrelated writes in progress |
 | Report `outcome_unknown` for a repeat with an unresolved attempt | The answer would be true, but the write would still apply |
 
-At first the hash covered the first attempt too. A second independent model showed that a repeat with an unknown outcome then still applied after a later one had been answered. No tester has tried the present form.
+At first the hash covered the first attempt too. A second independent model showed that a repeat with an unknown outcome then still applied after a later one had been answered. 
+A third found that only a repeat whose own first attempt was above the result left a marker. One from an idle client left none, so another client's delayed repeat deleted a confirmed put, in 3 of 3 runs. The model had never had that condition. Every answered repeat now leaves one.
+Its lead was real too: a marker's ID was the SHA-256 of the request's ID, so an idempotency key made by hashing another got `condition_failed`. Markers now use another hash function.
+
+**Not a bug.** A repeat that is still running when its result leaves the retention is a new write, with or without a marker: its client renews the first attempt, and reports the new timestamp. It cannot tell that from a permitted reuse of the key, and it is concurrent with any write that it replaces.
+**Untried.** A first attempt from a shard that is ahead can exceed the marker of a repeat that another client sends within the clocks' skew.
 
 ## Without space for a marker
 
@@ -29,7 +34,7 @@ A repeat must get its result without space for deletes, and at twice the quota o
 | Answer `outcome_unknown` without a marker | A caller could not learn its result until it was gone |
 | Let each marker replace the previous one | That bounds them by the number of results, which is still far more than a full disk has room for |
 
-**Tests.** `TestLateAttemptOfAnUnansweredRepeatIsRefused`, `TestDelayedAttemptOfAnAnsweredRepeatIsNotApplied`, `TestLateAttemptOfAnAnsweredTransactionIsRefused`, `TestLateAttemptOfARepeatOnAFullDiskIsRefused` and `TestRepeatFenceOutlastsSplitsMergesAndRestarts`.
+**Tests.** `TestLateAttemptOfAnUnansweredRepeatIsRefused`, `TestDelayedAttemptOfAnAnsweredRepeatIsNotApplied`, `TestLateAttemptOfAnAnsweredTransactionIsRefused`, `TestRepeatWithAnOldFirstAttemptRefusesEarlierRepeats`, `TestMarkerIsNoResultOfAKeyDerivedByHashing`, `TestLateAttemptOfARepeatOnAFullDiskIsRefused` and `TestRepeatFenceOutlastsSplitsMergesAndRestarts`.
 
-**Cost.** One more seek for each keyed write or retry, and a retry record for each such repeat. Behind a fence, an unrelated write of that tenant and shard gets `stale_attempt`, or `outcome_unknown` after an unresolved attempt, if it began before the last repeat.
+**Cost.** One more seek for each keyed write or retry, and a retry record for each answered repeat, which counts toward the quota: 4,000 repeats with a key of 4 KB filled one of 8 MiB until cleanup. Behind a fence, an unrelated write of that tenant and shard gets `stale_attempt`, or `outcome_unknown` after an unresolved attempt, if it began before the last repeat.
 A leader of the previous release neither writes nor reads markers, and the fence needs cluster version 5.

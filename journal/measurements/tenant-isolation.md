@@ -56,3 +56,27 @@ No request of the small tenant failed, and no node exceeded its memory. The goal
 In the last, a sleep of 1 ms in the callers' process had a p99 of at most 8 ms. Beside the write batches, the flooded node timed every read below 17 ms, so that delay is outside its shards. It was not traced further.
 
 500 deletions of the same 50,000 keys all ended in `overloaded` or the test's end, without harm to the small tenant. The row has a prefix for each caller.
+
+## On a machine that ran nothing else
+
+Three runs of `f1c6ee79` on 32 cores, for the worst rows above. The CPUs waited for the host's for 42 to 100 s in each run of 196 s, so the host was contended. A cell is the range of the p99 in ms. No request failed.
+
+| Flood | Get | Put | Scan | Transaction | Start of a watch | Creation and revocation |
+| --- | --- | --- | --- | --- | --- | --- |
+| Transactions | 3 to 5 | 4 to 6 | 4 to 5 | 7 to 11 | 8 to 10 | 20 to 25 |
+| gRPC gets | 5 to 6 | 6 to 17 | 8 to 10 | 11 to 14 | 12 to 15 | 25 to 37 |
+| Large HTTP puts | 9 to 13 | 16 to 18 | 14 to 17 | 25 to 32 | 16 to 29 | 39 to 47 |
+| HTTP gets | 10 to 18 | 16 to 23 | 18 to 35 | 21 to 35 | 17 to 39 | 35 to 63 |
+| Multi-gets | 9 to 29 | 9 to 65 | 16 to 32 | 12 to 46 | 34 to 58 | 34 to 77 |
+| Write batches | 73 to 81 | 78 to 91 | 82 to 98 | 67 to 90 | 111 to 179 | 95 to 160 |
+
+`bench/run.sh flood` alternated with `4d6a9338` in those runs, whose CPUs waited for 4 to 64 s. A cell has the other tenants' write p99 in each run, and then their read p99.
+
+| Flood | `4d6a9338` | `f1c6ee79` |
+| --- | --- | --- |
+| None | 9, 5, 15; 8, 3, 3 | 2, 4, 3; 2, 2, 2 |
+| 4,096 callers | 18, 12, 13; 13, 6, 7 | 9, 13, 11; 5, 7, 6 |
+| A bulk load | 14, 82, 27; 8, 5, 5 | 38, 19, 32; 4, 4, 3 |
+| Slow uploads | 17, 19, 166; 8, 9, 7 | 73, 115, 21; 9, 9, 10 |
+| Large gets | 11, 7, 10; 9, 5, 4 | 20, 8, 13; 4, 5, 8 |
+| Large puts | 8, 8, 42; 3, 3, 26 | 6, 11, 11; 2, 3, 4 |

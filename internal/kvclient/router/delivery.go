@@ -202,7 +202,7 @@ func (d *delivery) evaluateResponse(response *wire.Response) bool {
 		if d.request.Operation == wire.Operation_OPERATION_CONTROL {
 			return true
 		}
-		response.Message = fmt.Sprintf("the first attempt, at timestamp %d, is below the watermark", d.request.FirstAttempt)
+		response.Message = fmt.Sprintf("the first attempt, at timestamp %d, is below the watermark, or precedes a repeat that has received the first result", d.request.FirstAttempt)
 		fixed := d.fixedFirstAttempt
 		d.isUnresolved = d.isUnresolved || (fixed.issued != 0 && !fixed.isFromCaller) // Another process may have sent the write.
 		if d.isUnresolved || fixed.isFromCaller {

@@ -1,11 +1,11 @@
 package shard
 
-// A repeat in a new call can get a result from before its first attempt. The watermark then passes that result while it
-// still accepts the attempts of this and earlier repeats. A marker outlasts them, or without space for one, a fence (T11).
+// A repeat in a new call can have a first attempt above its result. The watermark then passes that result while it still
+// accepts the attempts of such repeats, although one has been answered. A marker outlasts them, or without space for one, a fence (T11).
 
 import (
 	"cmp"
-	"crypto/sha256"
+	"crypto/sha512"
 	"slices"
 
 	"github.com/driftproof/driftproof/internal/base/clusterversion"
@@ -14,17 +14,18 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// makeMarkerID returns the ID of the markers of request, which no other request has. It is stored, so it must not change.
+// makeMarkerID returns the ID of the markers of request, which no other request has, since idempotency keys use another hash function.
+// It is stored, so it must not change.
 func makeMarkerID(request *wire.Request) (id keyspace.RequestID) {
-	sum := sha256.Sum256(request.RequestId)
+	sum := sha512.Sum512_256(request.RequestId)
 	return keyspace.RequestID(sum[:len(id)])
 }
 
 // markAnsweredRepeat follows a duplicate that is answered at timestamp with the result at resultAt.
+// Its own first attempt does not matter, since an earlier repeat can have a higher one.
 func (r *Replica) markAnsweredRepeat(call *Call, p *proposal, resultAt uint64, timestamp hlc.Timestamp) {
 	request := call.Request
 	switch {
-	case resultAt > request.FirstAttempt:
 	case r.checkDeletionSpace() == wire.Code_CODE_OK && !call.IsOverfull:
 		id := makeMarkerID(request)
 		r.leader.addWrite(p, newRetryWrite(call.tenant(), request.Key, id[:], timestamp, wire.MutationKind_MUTATION_KIND_REJECTED, 0))

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"crypto/sha256"
 	"testing"
 	"time"
 
@@ -15,6 +16,14 @@ import (
 )
 
 var answeredRepeatConfig = Config{Retention: 10 * time.Second}
+
+// waitForWatermark returns once the watermark of the shard of "a" has passed timestamp.
+func (f *twoPhaseFixture) waitForWatermark(timestamp hlc.Timestamp) {
+	f.WaitUntil("the watermark passes the first result", func() bool {
+		_, err := f.openTenant().Get(context.Background(), []byte("a"), kvclient.ReadOptions{At: kvclient.Explicit(timestamp)})
+		return wire.CodeOf(err) == wire.Code_CODE_BELOW_WATERMARK
+	})
+}
 
 // delayAttemptOfRepeat sends the second call's last attempt after the first result has left the retention, but before its own first attempt has.
 // It reports whether that has replaced a later put of "a". The call is answered between injectFault and the function that it returns.
@@ -32,10 +41,7 @@ func (f *twoPhaseFixture) delayAttemptOfRepeat(keys []string, injectFault func()
 	require.NoError(f, err)
 	require.Equal(f, first.Timestamp, repeated.Timestamp)
 	confirmed := f.put("a")
-	f.WaitUntil("the watermark passes the first result", func() bool {
-		_, err := f.openTenant().Get(context.Background(), []byte("a"), kvclient.ReadOptions{At: kvclient.Explicit(first.Timestamp)})
-		return wire.CodeOf(err) == wire.Code_CODE_BELOW_WATERMARK
-	})
+	f.waitForWatermark(first.Timestamp)
 	_, err = attempt(repeatedAt)
 	return f.getVersion("a") != confirmed, wire.CodeOf(err)
 }
@@ -50,6 +56,38 @@ func TestLateAttemptOfAnAnsweredTransactionIsRefused(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The answered repeat comes from a caller that has seen no timestamp since the result, unlike the caller of the delayed one.
+func TestRepeatWithAnOldFirstAttemptRefusesEarlierRepeats(t *testing.T) {
+	runTwoPhase(t, answeredRepeatConfig, func(f *twoPhaseFixture) {
+		for _, idleSince := range []hlc.Timestamp{f.put("b"), 1} {
+			send := func(firstAttempt hlc.Timestamp) (hlc.Timestamp, error) {
+				ctx := router.WithCallerFirstAttempt(context.Background(), firstAttempt)
+				return f.openTenant().Write(ctx, kvclient.Write{Key: []byte("absent"), IsDelete: true, IdempotencyKey: idleSince.String()})
+			}
+			resultAt, err := send(f.put("b"))
+			require.NoError(f, err)
+			f.Sleep(f.config.Retention * 3 / 4)
+			delayedSince := f.put("b")
+			repeatedAt, err := send(idleSince)
+			require.NoError(f, err)
+			require.Equal(f, resultAt, repeatedAt)
+			f.waitForWatermark(resultAt)
+			_, err = send(delayedSince)
+			require.Equal(f, wire.Code_CODE_STALE_ATTEMPT, wire.CodeOf(err))
+		}
+	})
+}
+
+func TestMarkerIsNoResultOfAKeyDerivedByHashing(t *testing.T) {
+	runTwoPhase(t, answeredRepeatConfig, func(f *twoPhaseFixture) {
+		digest := sha256.Sum256([]byte("once"))
+		for _, key := range []string{"once", "once", string(digest[:len(keyspace.RequestID{})])} {
+			_, err := f.openTenant().Write(context.Background(), kvclient.Write{Key: []byte("absent"), IsDelete: true, IdempotencyKey: key})
+			require.NoError(f, err)
+		}
+	})
 }
 
 // exhaustDisks leaves no node space for deletes.
