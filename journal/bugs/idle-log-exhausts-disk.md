@@ -25,6 +25,8 @@ So a running node deletes a second ballast once less than its size is free. At 5
 | --- | --- | --- |
 | An idle follower with 8 MiB free | Exit after 3 minutes | 27 to 38 MiB free for 17 minutes |
 | An idle sole node with 1 MiB free | | 24 to 31 MiB free for 17 minutes |
+| An idle sole node that has exited on a filled volume, and starts with only its ballast | Exit within 14 minutes, with no ballast left | 23 to 28 MiB free for 16 minutes |
+| Three nodes with 40 MiB free. One is down for 120 or 240 s, and another then fails | A tenant can be deleted | The same, also with 8 MiB and 5 or 60 s |
 | A sole node with 8 MiB free, and changes of a retention | Exit after 1,844 | 13,797 refused, and the node runs |
 | Another program takes both the free space and the first ballast, except for 15 MiB, and an operator creates snapshots | | 50 tables after 25,027 snapshots. Then 2 tables and 37 MiB free, without a failed request |
 
