@@ -17,5 +17,14 @@ The cancellation alone passed the simulator, but real processes still sent 270 M
 **Cost.** The cancellation belongs to cluster version 5. After a sender's crash, its successor starts up to 10 s later. If only the calls of a live sender to the receiver fail, it starts up to 160 s later.
 
 **A limit.** With `--repair-delay 3s`, 4 of 12 runs still sent 270 MiB, and none of 3 with 30 s. In the one that was traced, the receiver's reports took over 5 s to reach the new controller, which removed its learner as that of a dead node.
+Later runs also moved the controller during the slow period. Both that repeated the copy removed the learner 5.2 and 5.5 s after a controller's start, which is its wait for a first report.
+The status showed the node as down for a few seconds, and then as live although its link stayed slow. A node that is down for `--repair-delay` loses its replicas by design, so nothing was changed.
+
+| `--repair-delay` | The link stays slow after the change of leader for | Runs that repeated the copy |
+| --- | --- | --- |
+| 3 s, without the forced move of the controller | 13 s | 0 of 9 |
+| 3 s | 13 s | 2 of 6 |
+| 10 s | 13 s | 0 of 3 |
+| 1 minute, the default | 70 to 90 s | 0 of 5 |
 
 **Regression.** An independent model showed that a sender whose read hangs cancels nothing, so the next leader's repair waited for over 70 s. An idle transfer of a degraded sender no longer defers another, and the repair took 13 s: `TestIdleTransferOfADegradedSenderDefersNoOther`.

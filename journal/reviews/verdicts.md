@@ -61,6 +61,8 @@ A *marked* test is [expected to fail](../../docs/testing.md#known-issues). The [
 | Four stalled tenants block a Node.js client | [Fixed](../bugs/stalled-tenants-block-nodejs-client.md) | `TestNodeJSCallQueue` |
 | A Node.js call waits without a bound under sustained overload | Not a bug | It waits behind the program's own calls, and only while those complete, so that a burst succeeds. In an outage it fails: `TestNodeJSCallQueue` |
 | A read that hangs in a file takes its whole timeout | [Fixed](../bugs/hung-read-takes-its-timeout.md) | `TestHungReadCountsAsAStall`, `TestLeaderWithAHungReadTransfersBesideSlowDisks` |
+| With `--repair-delay 3s`, a change of leader on a slow link repeats a copy | [Not a bug](../bugs/leader-change-on-a-slow-link-discards-a-copy.md) | The receiver's reports miss a new controller for over 5 s, so it is down for longer than that delay. None of 8 runs with 10 s or the default repeated the copy |
+| Merges abort on nodes that are starved of CPU time | [Not a bug](../bugs/merges-abort-with-slow-flushes.md#starved-nodes) | None aborted with 7% of a core or more. With 3 to 5% many did. In the two runs whose starvation ended, all completed within 40 s of that. No time is promised for a merge |
 | Raft snapshots take the last free space, and the node exits | [Fixed](../bugs/snapshots-exhaust-disk.md) | `TestSnapshotReservesSpaceBeforeItWrites`, `TestCompactionFailsIfItsBlobFileDoesNotFit` |
 | The catalog's entries have no floor of free space | [Partly fixed](../bugs/catalog-exhausts-disk.md) | `TestCatalogRefusesAdditionsWithoutSpaceForDeletes`, `TestFullCatalogOnlyLowersARetention`. An operator's snapshots still have none |
 | The log of an idle node takes the last free space | [Fixed](../bugs/idle-log-exhausts-disk.md) | `TestIdleLogFitsBelowTheLastFloor` |
@@ -98,4 +100,3 @@ These were neither reproduced nor refuted, and have no marked test.
 | A million keys that expire at once stalled other tenants for 1 s | It ended, in one run, with the limit of 5,000 expiries a second. Its cause is unknown |
 | A node's start displaces another briefly if its first registration arrives during the commit of a repeated join | By reading only |
 | A copy of an approver's disk from between its reservation and its approval aborts a recorded declaration | [By reading only](../bugs/unverified-approver-keeps-a-declaration-pending.md). The coordinator must be cut off at that moment too |
-| With `--repair-delay 3s`, a change of leader on a slow link still repeated a copy in 5 of 15 runs | In the one traced run, the new controller removed the learner, apparently as dead. With 30 s, none of four runs did |
