@@ -70,6 +70,8 @@ Three runs of `f1c6ee79` on 32 cores, for the worst rows above. The CPUs waited 
 | Multi-gets | 9 to 29 | 9 to 65 | 16 to 32 | 12 to 46 | 34 to 58 | 34 to 77 |
 | Write batches | 73 to 81 | 78 to 91 | 82 to 98 | 67 to 90 | 111 to 179 | 95 to 160 |
 
+The medians beside write batches are 1 ms for a get and 2 ms for a put. The probes share a process with the flood's callers. In three runs on a shared machine, an echo through a pipe in that process had a p99 of 21 to 30 ms, and the get 37 to 80. So that process causes a part of the tail, and the rest is not traced.
+
 `bench/run.sh flood` alternated with `4d6a9338` in those runs, whose CPUs waited for 4 to 64 s. A cell has the other tenants' write p99 in each run, and then their read p99.
 
 | Flood | `4d6a9338` | `f1c6ee79` |
