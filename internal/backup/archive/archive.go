@@ -63,6 +63,25 @@ func (a *Archive) runRead(ctx context.Context, read func(context.Context) error)
 	return cmp.Or(err, answer)
 }
 
+// runDownload passes an attempt that has received any byte through Retry as a success, and then reads the remainder.
+// The timeouts of Retry therefore bound the time without progress, whatever the size and the bandwidth.
+func (a *Archive) runDownload(ctx context.Context, download *objectstore.Download) ([]byte, error) {
+	for isPartial := true; isPartial; {
+		err := a.runRead(ctx, func(ctx context.Context) error {
+			previousBytes := len(download.GetBytes())
+			err := download.Resume(ctx)
+			if isPartial = err != nil && a.Retry != nil && len(download.GetBytes()) > previousBytes; isPartial {
+				return nil
+			}
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return download.GetBytes(), nil
+}
+
 // Opener returns the archive at a URL.
 type Opener func(url string) (*Archive, error)
 

@@ -83,11 +83,7 @@ func (a *Archive) WriteManifest(ctx context.Context, manifest *wire.Manifest) (*
 // ReadManifest returns ErrDamaged if the manifest does not exist.
 func (a *Archive) ReadManifest(ctx context.Context, number uint64) (*Manifest, error) {
 	name := MakeManifestName(number)
-	var data []byte
-	err := a.runRead(ctx, func(ctx context.Context) (err error) {
-		data, err = objectstore.ReadAll(ctx, a.Store, name, maxManifestBytes)
-		return err
-	})
+	data, err := a.runDownload(ctx, objectstore.NewObjectDownload(a.Store, name, maxManifestBytes))
 	if err != nil {
 		return nil, classifyReadError(name, err)
 	}

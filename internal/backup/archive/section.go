@@ -118,11 +118,7 @@ func (a *Archive) ReadSection(ctx context.Context, section *wire.Section) ([]*wi
 	if section.StoredBytes == 0 || max(section.StoredBytes, section.RawBytes) > maxSectionBytes || section.Offset > math.MaxInt64-maxSectionBytes {
 		return nil, describeDamage(name, "is listed with a section of %d stored and %d raw bytes at offset %d", section.StoredBytes, section.RawBytes, section.Offset)
 	}
-	var block []byte
-	err := a.runRead(ctx, func(ctx context.Context) (err error) {
-		block, err = objectstore.ReadRange(ctx, a.Store, name, int64(section.Offset), int64(section.StoredBytes))
-		return err
-	})
+	block, err := a.runDownload(ctx, objectstore.NewRangeDownload(a.Store, name, int64(section.Offset), int64(section.StoredBytes)))
 	if err != nil {
 		return nil, classifyReadError(name, err)
 	}

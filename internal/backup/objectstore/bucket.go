@@ -132,13 +132,24 @@ func (b *bucket) Open(ctx context.Context, name string, offset, length int64) (i
 }
 
 func (b *bucket) List(ctx context.Context, directory, startAfter string, limit int) (names []string, err error) {
+	for range maxAttemptCount {
+		// The client repeats a request that fails or is refused, but not one whose response body breaks.
+		names, err = b.listOnce(ctx, directory, startAfter, limit)
+		if _, isRequestError := errors.AsType[*url.Error](err); err == nil || isRequestError || minio.ToErrorResponse(err).StatusCode != 0 || ctx.Err() != nil {
+			break
+		}
+	}
+	return names, b.describeError(ctx, "list", directory, err)
+}
+
+func (b *bucket) listOnce(ctx context.Context, directory, startAfter string, limit int) (names []string, _ error) {
 	options := minio.ListObjectsOptions{Prefix: b.prefix + directory + "/", MaxKeys: min(limit, 1000)}
 	if startAfter != "" {
 		options.StartAfter = b.prefix + startAfter
 	}
 	for object := range b.client.ListObjectsIter(ctx, b.name, options) {
 		if object.Err != nil {
-			return nil, b.describeError(ctx, "list", directory, object.Err)
+			return nil, object.Err
 		}
 		// Some servers include StartAfter itself, or ignore it.
 		if name := strings.TrimPrefix(object.Key, b.prefix); name > startAfter && !strings.HasSuffix(name, "/") {
@@ -148,7 +159,7 @@ func (b *bucket) List(ctx context.Context, directory, startAfter string, limit i
 			break
 		}
 	}
-	return names, b.describeError(ctx, "list", directory, ctx.Err()) // The iterator ends without an error once ctx is done.
+	return names, ctx.Err() // The iterator ends without an error once ctx is done.
 }
 
 func (b *bucket) Delete(ctx context.Context, name string) error {

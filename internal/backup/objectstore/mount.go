@@ -1,8 +1,9 @@
 package objectstore
 
 import (
-	"bytes"
+	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"sync"
@@ -11,8 +12,8 @@ import (
 const (
 	// maxMountCallCount bounds the threads and the objects that a mount which does not answer can keep.
 	maxMountCallCount = 32
-	// maxMountReadBytes is above the size of any object of a backup.
-	maxMountReadBytes = 1 << 30
+	// maxMountChunkBytes is the default read-ahead of Linux.
+	maxMountChunkBytes = 128 << 10
 )
 
 // mountCalls has the semaphore of each Directory, so that a mount which does not answer blocks no other.
@@ -58,18 +59,32 @@ func (m mount) Create(ctx context.Context, name string, data []byte) error {
 	return err
 }
 
-// Open reads the whole range at once.
+// Open streams the range, so that a read which times out has delivered its first chunks.
 func (m mount) Open(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error) {
-	return callUntilDone(ctx, m.calls, name, func() (io.ReadCloser, error) {
-		reader, err := m.inner.Open(ctx, name, offset, length)
-		if err != nil {
-			return nil, err
-		}
-		defer reader.Close()
-		data := bytes.NewBuffer(make([]byte, 0, max(length, 0)+bytes.MinRead))
-		_, err = data.ReadFrom(io.LimitReader(reader, maxMountReadBytes))
-		return io.NopCloser(data), err
-	})
+	reader, writer := io.Pipe()
+	go func() {
+		_, err := callUntilDone(ctx, m.calls, name, func() (int64, error) {
+			file, err := m.inner.Open(ctx, name, offset, length)
+			if err != nil {
+				return 0, err
+			}
+			defer file.Close()
+			chunkBytes := int64(maxMountChunkBytes)
+			if length != ToEnd {
+				chunkBytes = min(chunkBytes, length)
+			}
+			return io.CopyBuffer(writer, file, make([]byte, chunkBytes))
+		})
+		writer.CloseWithError(err)
+	}()
+	buffered := bufio.NewReader(reader)
+	if _, err := buffered.Peek(1); err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	return struct {
+		io.Reader
+		io.Closer
+	}{buffered, reader}, nil
 }
 
 func (m mount) List(ctx context.Context, directory, startAfter string, limit int) ([]string, error) {

@@ -32,44 +32,6 @@ var ErrTruncated = errors.New("the object is truncated")
 // ErrAccessDenied means that a bucket's policy refuses a request. For a read, the object may also be absent.
 var ErrAccessDenied = errors.New("the server answered 403")
 
-// ReadRange returns exactly length bytes from offset. length is positive.
-func ReadRange(ctx context.Context, store Store, name string, offset, length int64) ([]byte, error) {
-	reader, err := store.Open(ctx, name, offset, length)
-	if err != nil {
-		return nil, err
-	}
-	defer reader.Close()
-	data := make([]byte, length)
-	for count := 0; count < len(data); {
-		readCount, err := reader.Read(data[count:])
-		// Unlike io.ReadFull, this tells the end of the object from that of a broken connection.
-		if count += readCount; count < len(data) && err != nil {
-			if errors.Is(err, io.EOF) {
-				err = ErrTruncated
-			}
-			return nil, fmt.Errorf("read %d bytes at offset %d of %s: %w", length, offset, name, err)
-		}
-	}
-	return data, nil
-}
-
-// ReadAll returns the whole object, unless it has more than maxBytes.
-func ReadAll(ctx context.Context, store Store, name string, maxBytes int64) ([]byte, error) {
-	reader, err := store.Open(ctx, name, 0, ToEnd)
-	if err != nil {
-		return nil, err
-	}
-	defer reader.Close()
-	data, err := io.ReadAll(io.LimitReader(reader, maxBytes+1))
-	if err != nil {
-		return nil, fmt.Errorf("read %s: %w", name, err)
-	}
-	if int64(len(data)) > maxBytes {
-		return nil, fmt.Errorf("%s has more than %d bytes", name, maxBytes)
-	}
-	return data, nil
-}
-
 func checkName(name string) error {
 	if !fs.ValidPath(name) || name == "." {
 		return fmt.Errorf("object name %.256q is not a relative path without dot segments", name)

@@ -34,14 +34,19 @@ func ComputeBackupID(clusterID string, at hlc.Timestamp, clearsExpiry bool) []by
 	return id[:]
 }
 
+func (r *Run) computeBackupID(tenants []*wire.Tenant) []byte {
+	id := ComputeBackupID(r.source.ClusterID, r.source.Timestamp, r.config.Options.ClearExpiry)
+	// A restore of the same timestamp without these tenants has other writes and steps.
+	if slices.ContainsFunc(tenants, (*wire.Tenant).GetDeleting) {
+		return append(id, 1)
+	}
+	return id
+}
+
 // restoreCluster writes to a cluster that has never had a tenant, or continues an incomplete restore of the same state.
 // The tenants get their names after all data is written.
 func (r *Run) restoreCluster(ctx context.Context) error {
-	c := &clusterRun{Run: r, backupID: ComputeBackupID(r.source.ClusterID, r.source.Timestamp, r.config.Options.ClearExpiry)}
-	// A restore of the same timestamp without these tenants has other writes and steps.
-	if slices.ContainsFunc(r.tenants, (*wire.Tenant).GetDeleting) {
-		c.backupID = append(c.backupID, 1)
-	}
+	c := &clusterRun{Run: r, backupID: r.computeBackupID(r.tenants)}
 	err := c.checkCluster(ctx)
 	if err == nil && c.state.GetIsComplete() {
 		return nil
@@ -87,9 +92,17 @@ func (c *clusterRun) checkCluster(ctx context.Context) error {
 	refuse := func(format string, arguments ...any) error {
 		return wire.Errorf(wire.Code_CODE_CONDITION_FAILED, format, arguments...)
 	}
-	switch info, err := c.readCatalogInfo(ctx); {
-	case err != nil:
+	info, err := c.readCatalogInfo(ctx)
+	if err != nil {
 		return err
+	}
+	// The first attempt has selected the tenants. A repeat keeps them, whether or not either names the timestamp.
+	for _, includesDeleting := range []bool{false, true} {
+		if tenants := c.listTenants(includesDeleting); bytes.Equal(c.state.GetBackupId(), c.computeBackupID(tenants)) {
+			c.tenants, c.backupID = tenants, c.state.BackupId
+		}
+	}
+	switch {
 	case bytes.Equal(c.state.GetBackupId(), c.backupID) && (info.Restoring || c.GetProgress().StartedAt == c.state.StartedAt):
 		c.id = c.state.RunId
 		c.config.Printf("Continuing the incomplete restore of this backup")

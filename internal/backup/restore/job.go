@@ -16,13 +16,11 @@ import (
 )
 
 const (
-	// jobRetryTimeout is the longest outage of the store or of a shard that a job outlasts.
+	// jobRetryTimeout is how long a job waits at least during an outage of the store or of a shard.
 	jobRetryTimeout = 5 * time.Minute
 	// reservationTTL runs only while a controller does, and that renews it.
 	reservationTTL = 10 * time.Minute
 	saveInterval   = 500 * time.Millisecond
-	// The timeout of a read in the planning doubles up to maxReadTimeout, because a manifest can be much larger than a section.
-	maxReadTimeout = 2 * time.Minute
 	// rollbackCheckTimeout leaves most of a request's default timeout to the rollback's start.
 	rollbackCheckTimeout = 2 * time.Second
 )
@@ -178,7 +176,7 @@ func (n Node) openArchive(ctx context.Context, run *Run) (*archive.Archive, erro
 		return nil, wire.Errorf(wire.Code_CODE_CONDITION_FAILED, "%v", err)
 	}
 	if run.GetProgress().At == 0 { // The URL has never been read, so a failure is more likely its fault than an outage.
-		ctx, cancel := n.Runtime.WithTimeout(ctx, sectionTimeout)
+		ctx, cancel := n.Runtime.WithTimeout(ctx, minReadTimeout)
 		defer cancel()
 		if err := opened.CheckListing(ctx); err != nil {
 			return nil, err
@@ -186,13 +184,8 @@ func (n Node) openArchive(ctx context.Context, run *Run) (*archive.Archive, erro
 	}
 	opened.PlanBytes = n.planBytes
 	opened.Retry = func(ctx context.Context, read func(context.Context) error) error {
-		timeout := task.NewBackoff(sectionTimeout, maxReadTimeout)
-		return run.retry(ctx, func(int) error {
-			ctx, cancel := n.Runtime.WithTimeout(ctx, timeout.Get())
-			defer cancel()
-			timeout.Double()
-			return read(ctx)
-		})
+		attemptRead := addReadTimeout(ctx, n.Runtime, read)
+		return run.retry(ctx, func(int) error { return attemptRead() })
 	}
 	return opened, nil
 }

@@ -19,12 +19,9 @@ import (
 	"github.com/driftproof/driftproof/internal/base/clusterversion"
 	"github.com/driftproof/driftproof/internal/base/hlc"
 	"github.com/driftproof/driftproof/internal/base/keyspace"
-	"github.com/driftproof/driftproof/internal/base/task"
 	"github.com/driftproof/driftproof/internal/kvclient/loading"
 	"github.com/driftproof/driftproof/internal/wire"
 )
-
-const minRetryDelay, maxRetryDelay = 20 * time.Millisecond, 2 * time.Second
 
 // Source is a backup at one timestamp.
 type Source struct {
@@ -130,13 +127,8 @@ func (r *Run) Restore(ctx context.Context, source *Source) error {
 
 func (r *Run) selectTenants() error {
 	options := r.config.Options
-	r.tenants = slices.DeleteFunc(slices.Clone(r.source.Tenants), func(tenant *wire.Tenant) bool {
-		if options.Tenant != "" {
-			return tenant.Name != options.Tenant
-		}
-		// A deletion that has begun always completes (N2), so only a restore that names the tenant or the timestamp undoes it.
-		return tenant.Deleting && options.At == 0
-	})
+	// A deletion that has begun always completes (N2), so only a restore that names the tenant or the timestamp undoes it.
+	r.tenants = r.listTenants(options.At != 0)
 	switch {
 	case options.Tenant == "":
 	case len(r.tenants) == 0:
@@ -146,6 +138,16 @@ func (r *Run) selectTenants() error {
 			options.Tenant, r.tenants[0].Id, archive.FormatTimestamp(r.source.Timestamp), options.TenantId)
 	}
 	return nil
+}
+
+// listTenants returns the tenant that the options name, or else all. Those whose deletion has begun are among all only if includesDeleting is set.
+func (r *Run) listTenants(includesDeleting bool) []*wire.Tenant {
+	return slices.DeleteFunc(slices.Clone(r.source.Tenants), func(tenant *wire.Tenant) bool {
+		if name := r.config.Options.Tenant; name != "" {
+			return tenant.Name != name
+		}
+		return tenant.Deleting && !includesDeleting
+	})
 }
 
 // describeRefusal takes the error of a step that precedes the writes of this process.
@@ -226,28 +228,6 @@ func (r *Run) requireExtendedVersion(ctx context.Context, subject, alternative s
 // call runs a small request that may be applied more than once.
 func (r *Run) call(ctx context.Context, request func(context.Context) error) error {
 	return r.retry(ctx, func(int) error { return r.config.Call(ctx, request) })
-}
-
-// retry repeats step after transient errors, for RetryTimeout from the first.
-func (r *Run) retry(ctx context.Context, step func(attempt int) error) error {
-	runtime := r.config.Runtime
-	var failedAt time.Time
-	for attempt, backoff := 0, task.NewBackoff(minRetryDelay, maxRetryDelay); ; attempt++ {
-		err := step(attempt)
-		if attempt == 0 {
-			failedAt = runtime.Now()
-		}
-		if err == nil && attempt > 0 {
-			r.updateProgress(func(progress *wire.RestoreProgress) { progress.Warning = "" })
-		}
-		// A shard also refuses writes as full while it replaces a full replica.
-		isTransient := wire.IsTransient(err) || wire.CodeOf(err) == wire.Code_CODE_DISK_FULL
-		if !isTransient || runtime.Now().Sub(failedAt) >= r.config.RetryTimeout || runtime.Sleep(ctx, backoff.Get()) != nil {
-			return err
-		}
-		r.updateProgress(func(progress *wire.RestoreProgress) { progress.Warning = formatError(err) })
-		backoff.Double()
-	}
 }
 
 // classifyArchiveError gives a code to the errors that a retry does not change.

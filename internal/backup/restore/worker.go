@@ -6,9 +6,9 @@ package restore
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/backup/archive"
 	"github.com/driftproof/driftproof/internal/base/task"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -16,8 +16,8 @@ import (
 const (
 	// A poll waits for pollWait, and a task ends after taskLease without one.
 	pollWait, taskLease = time.Second, 5 * time.Second
-	// sectionTimeout bounds the download of one section.
-	sectionTimeout = 30 * time.Second
+	// readRetryTimeout is how long a task repeats a failed read, before the controller restarts it on any node.
+	readRetryTimeout = 30 * time.Second
 	// maxQueuedTaskCount leaves room for the tasks of an earlier controller, until their leases end.
 	maxQueuedTaskCount = 4 * LoaderConcurrency
 	// A running task gets minTaskBytes, unless that leaves fewer than minConcurrency. Its buffers take about half of that.
@@ -148,17 +148,29 @@ func (w *Worker) executeTask(ctx context.Context, encoded []byte) (*wire.Restore
 	if err != nil {
 		return nil, err
 	}
+	source.Retry = w.newReadRetry()
 	loader := &Loader{Target: w.makeTarget(), Reader: Reader{
 		Runtime: w.Runtime, ChangeBytes: w.changeBytes, ReadSection: func(ctx context.Context, section *wire.Section) ([]*wire.Item, error) {
-			return w.readSection(ctx, source, section)
+			items, err := source.ReadConfirmedSection(ctx, section)
+			return items, classifyArchiveError(err)
 		},
 	}}
 	return loader.Execute(ctx, work, 0)
 }
 
-func (w *Worker) readSection(ctx context.Context, source *archive.Archive, section *wire.Section) ([]*wire.Item, error) {
-	ctx, cancel := w.Runtime.WithTimeout(ctx, sectionTimeout)
-	defer cancel()
-	items, err := source.ReadConfirmedSection(ctx, section)
-	return items, classifyArchiveError(err)
+// newReadRetry returns the archive.Archive.Retry of one task. Until the store has answered the task, an error fails it immediately,
+// because no work is lost, and this node may be unable to reach the store.
+func (w *Worker) newReadRetry() func(context.Context, func(context.Context) error) error {
+	var hasResponse atomic.Bool
+	return func(ctx context.Context, read func(context.Context) error) error {
+		attemptRead := addReadTimeout(ctx, w.Runtime, read)
+		err := attemptRead()
+		if err != nil && hasResponse.Load() && ctx.Err() == nil {
+			err = retryTransient(ctx, w.Runtime, readRetryTimeout, func(error) error { return attemptRead() })
+		}
+		if err == nil {
+			hasResponse.Store(true)
+		}
+		return err
+	}
 }
