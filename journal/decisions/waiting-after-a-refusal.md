@@ -16,6 +16,7 @@ The router's credit for each shard and tenant, which already paced the requests 
 HTTP and gRPC calls pass through the same router, and do not wait while their node is short of memory. A refused attempt was not executed, so the rules for repeating writes are unchanged.
 
 Once a wait has lasted 2 s in vain, or the queue 5 s, new requests wait only 50 ms. That puts them ahead of the backlog, which expires within 2 s.
+That did not suffice for many queues, so a router also [limits their sum](../bugs/waiting-calls-exhaust-their-callers.md).
 
 | Option | Verdict |
 | --- | --- |
@@ -53,4 +54,4 @@ At 220,000 a second without the busy loops, the generator's four cores were the 
 - A refusal under sustained overload takes 50 to 70 ms, and a generator in that state used 1.7 times the CPU time.
 - A write above 256 KiB still fails at once. After a shed prepare, the whole transaction waits.
 - A node of the previous release does not mark its refusals, so they are still returned at once.
-- `bench/run.sh overload` needs a quiet machine, and was not repeated. The [stalls after an overload](../measurements/recovery-from-overload.md) are on the nodes, and are unchanged.
+- `bench/run.sh overload` was [repeated only later](../measurements/cost-of-the-fixes-of-version-5.md#the-overload-after-its-fix). The [stalls after an overload](../measurements/recovery-from-overload.md) are on the nodes, and are unchanged.

@@ -72,3 +72,23 @@ The offered rate follows the peak, so it was higher for the newer build in two p
 The likely cause is the [wait of shed calls](../decisions/waiting-after-a-refusal.md), which had not been measured with this benchmark.
 A second series compared `3ccad412`, which has that wait, with `a6a5d192`. They served 96, 170 and 147 thousand a second against 71, 143 and 144, or 51, 73 and 54% of the peak against 29, 56 and 54%. The CPUs waited for 0.3 to 1.3 s, and 25 s in the first run.
 Both had the millions of further failures, so those precede the later fixes. The throughput varies too much to assign its loss.
+
+## The overload after its fix
+
+The cause was [in the client](../bugs/waiting-calls-exhaust-their-callers.md). These runs of `bench/run.sh overload` are of `a69bae05`.
+
+| | `4d6a9338` | With the fixes |
+| --- | --- | --- |
+| The peak, thousands a second | 143, 222, 245 | 241, 258, 270 |
+| Served at three times that peak | 106, 109, 170 | 90, 195, 176 |
+| In percent of the peak | 74, 49, 69 | 37, 76, 65 |
+| Arrivals that the generator dropped, thousands | 0, 0, 0 | 0, 30, 148 |
+| Seconds until the latency is normal | 5.2, 1.6, 7.4 | 2.4, 0.2, 1.4 |
+| Wait, s | 319, 7.3, 1.0 | 32, 1.4, 0.5 |
+
+The builds are now within each other's range. The generators used 48 to 66% of their cores against 28%, and the read p99 was 1.5 to 1.7 s against under 0.2 s, since an overload begins with waits.
+Both builds miss the goal of 95%. Their nodes stay busy, and take 15 to 33 µs for each success against 11 to 20 at the peak.
+
+**`usage` under its tenant's overload.** `kv` offered 300,000 a second to one tenant with a million keys on three one-core nodes, which served about 260,000.
+`tenant usage` succeeded six times of six: in 11 and 20 s at `7824e6b9`, and in 1.6 to 9.8 s at `a69bae05`. The HTTP call took 0.8 to 2.2 s four times, and reached its timeout of 5 s once with each build.
+A count's pages follow each other, and each waits like the tenant's other calls. A caller with a short timeout can therefore fail for as long as the overload lasts, which may be what the tester saw.
