@@ -25,12 +25,16 @@ bool isSent[LAST_TIME + 1];
 bool isStale, mayBeApplied;
 /* The last call that was answered has the first attempt repeatedAt. markedAt is the timestamp of its marker. */
 byte repeatedAt, markedAt;
-/* A repeat without space for its marker raises the tenant's fence, which the repeats of other writes share. */
-byte fencedAt, fencedResult;
+/* A repeat without space for its marker raises the tenant's fence, which the repeats of other writes share. One that is in effect stays apart. */
+byte fencedAt, fencedResult, effectiveFenceAt;
 
 inline raiseFence(resultAt) {
 	if
-	:: fencedAt <= watermark || resultAt < fencedResult || IS_MUTANT(FENCE_OF_LAST_RESULT) -> fencedResult = resultAt
+	:: fencedAt > 0 && fencedResult <= watermark -> effectiveFenceAt = fencedAt; fencedAt = 0
+	:: else
+	fi;
+	if
+	:: fencedAt == 0 || resultAt < fencedResult || IS_MUTANT(FENCE_OF_LAST_RESULT) -> fencedResult = resultAt
 	:: else
 	fi;
 	fencedAt = highWater
@@ -98,7 +102,7 @@ end:
 		repeatedAt != 0 ->
 		select(named : 0 .. repeatedAt);
 		assert(appliedAt > watermark || named < watermark || (markedAt > watermark && named < markedAt) ||
-			(fencedAt > watermark && fencedResult <= watermark && named < fencedAt));
+			(fencedAt > watermark && fencedResult <= watermark && named < fencedAt) || named < effectiveFenceAt);
 		named = 0
 	}
 	od

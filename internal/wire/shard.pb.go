@@ -378,7 +378,7 @@ type ShardState struct {
 	IsPruned bool `protobuf:"varint,70,opt,name=is_pruned,json=isPruned,proto3" json:"is_pruned,omitempty"`
 	// At most one for each tenant, and only those above the watermark. From cluster version 5 on.
 	RollbackFences []*RollbackFence `protobuf:"bytes,460,rep,name=rollback_fences,json=rollbackFences,proto3" json:"rollback_fences,omitempty"`
-	// At most one for each tenant, in the order of their IDs, and only those above the watermark. From cluster version 5 on.
+	// At most two for each tenant, in the order of their IDs, and only those above the watermark. From cluster version 5 on.
 	RepeatFences  []*RepeatFence `protobuf:"bytes,461,rep,name=repeat_fences,json=repeatFences,proto3" json:"repeat_fences,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

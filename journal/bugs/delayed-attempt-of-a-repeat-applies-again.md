@@ -34,7 +34,9 @@ A repeat must get its result without space for deletes, and at twice the quota o
 | Answer `outcome_unknown` without a marker | A caller could not learn its result until it was gone |
 | Let each marker replace the previous one | That bounds them by the number of results, which is still far more than a full disk has room for |
 
-**Tests.** `TestLateAttemptOfAnUnansweredRepeatIsRefused`, `TestDelayedAttemptOfAnAnsweredRepeatIsNotApplied`, `TestLateAttemptOfAnAnsweredTransactionIsRefused`, `TestRepeatWithAnOldFirstAttemptRefusesEarlierRepeats`, `TestMarkerIsNoResultOfAKeyDerivedByHashing`, `TestLateAttemptOfARepeatOnAFullDiskIsRefused` and `TestRepeatFenceOutlastsSplitsMergesAndRestarts`.
+**The first fence starved deletes,** as an independent model found. Once it was in effect, each further repeat raised it to the present, so beside 420 repeats a second 16 of 16 Python and Node.js deletes failed with `stale_attempt`. Later repeats now go to a second fence, which takes effect at a later watermark.
+
+**Tests.** `TestRepeatsDoNotRaiseAFenceThatIsInEffect`, `TestLateAttemptOfAnUnansweredRepeatIsRefused`, `TestDelayedAttemptOfAnAnsweredRepeatIsNotApplied`, `TestLateAttemptOfAnAnsweredTransactionIsRefused`, `TestRepeatWithAnOldFirstAttemptRefusesEarlierRepeats`, `TestMarkerIsNoResultOfAKeyDerivedByHashing`, `TestLateAttemptOfARepeatOnAFullDiskIsRefused` and `TestRepeatFenceOutlastsSplitsMergesAndRestarts`.
 
 **Cost.** One more seek for each keyed write or retry, and a retry record for each answered repeat, which counts toward the quota: 4,000 repeats with a key of 4 KB filled one of 8 MiB until cleanup. Behind a fence, an unrelated write of that tenant and shard gets `stale_attempt`, or `outcome_unknown` after an unresolved attempt, if it began before the last repeat.
 A leader of the previous release neither writes nor reads markers, and the fence needs cluster version 5.

@@ -53,20 +53,24 @@ func (r *Replica) precedesAnsweredRepeat(call *Call) (bool, error) {
 	return isFound && request.FirstAttempt < uint64(marker.Timestamp), err
 }
 
-// mergeRepeatFences returns one fence for each tenant that has any above watermark. It changes neither list, since the halves of a split share one.
+// mergeRepeatFences keeps two fences above watermark for each tenant at most. The one that is in effect rises only with the
+// watermark, so a renewed first attempt passes it. It changes neither list, since the halves of a split share one.
 func mergeRepeatFences(watermark uint64, existing, added []*wire.RepeatFence) (merged []*wire.RepeatFence) {
 	isPassed := func(fence *wire.RepeatFence) bool { return fence.Timestamp <= watermark }
 	if len(added) == 0 && !slices.ContainsFunc(existing, isPassed) {
 		return existing
 	}
 	fences := slices.DeleteFunc(slices.Concat(existing, added), isPassed)
-	slices.SortFunc(fences, func(a, b *wire.RepeatFence) int { return cmp.Compare(a.TenantId, b.TenantId) })
+	slices.SortFunc(fences, func(a, b *wire.RepeatFence) int {
+		return cmp.Or(cmp.Compare(a.TenantId, b.TenantId), cmp.Compare(a.ResultTimestamp, b.ResultTimestamp))
+	})
+	var last *wire.RepeatFence
 	for _, fence := range fences {
-		if len(merged) == 0 || merged[len(merged)-1].TenantId != fence.TenantId {
-			merged = append(merged, fence.CloneVT())
+		if last == nil || last.TenantId != fence.TenantId || (last.ResultTimestamp <= watermark && fence.ResultTimestamp > watermark) {
+			last = fence.CloneVT()
+			merged = append(merged, last)
 		}
-		last := merged[len(merged)-1]
-		last.Timestamp, last.ResultTimestamp = max(last.Timestamp, fence.Timestamp), min(last.ResultTimestamp, fence.ResultTimestamp)
+		last.Timestamp = max(last.Timestamp, fence.Timestamp)
 	}
 	return merged
 }
