@@ -75,19 +75,34 @@ Both had the millions of further failures, so those precede the later fixes. The
 
 ## The overload after its fix
 
-The cause was [in the client](../bugs/waiting-calls-exhaust-their-callers.md). These runs of `bench/run.sh overload` are of `a69bae05`.
+**The cause.** At a fixed 450,000 a second from three generators, with data in memory, the builds were crossed twice. The machine's load average was 15 to 34 for the first figure, and 42 to 69 for the second.
+
+| Client | Nodes | Served, thousands a second | Dropped, millions |
+| --- | --- | --- | --- |
+| `4d6a9338` | `4d6a9338` | 240; 209 | 0; 0 |
+| `4d6a9338` | `7824e6b9` | 258; 103 | 0; 1.3 |
+| `7824e6b9` | `4d6a9338` | 228; 150 | 0; 2.0 |
+| `7824e6b9` | `7824e6b9` | 160; 113 | 2.0; 2.2 |
+
+In the quieter round, only the newer client with the newer nodes lost, and only that pair waits. In the other, the nodes did not get their cores. The generator's timeline then showed [the cause](../bugs/waiting-calls-exhaust-their-callers.md).
+
+**The result.** Two series of `bench/run.sh overload` at `a69bae05`.
 
 | | `4d6a9338` | With the fixes |
 | --- | --- | --- |
-| The peak, thousands a second | 143, 222, 245 | 241, 258, 270 |
-| Served at three times that peak | 106, 109, 170 | 90, 195, 176 |
-| In percent of the peak | 74, 49, 69 | 37, 76, 65 |
-| Arrivals that the generator dropped, thousands | 0, 0, 0 | 0, 30, 148 |
-| Seconds until the latency is normal | 5.2, 1.6, 7.4 | 2.4, 0.2, 1.4 |
-| Wait, s | 319, 7.3, 1.0 | 32, 1.4, 0.5 |
+| The peak, thousands a second | 143, 222, 245; 192, 230, 254 | 241, 258, 270; 262, 262, 259 |
+| Served at three times that peak | 106, 109, 170; 146, 137, 152 | 90, 195, 176; 155, 157, 168 |
+| In percent of the peak | 74, 49, 69; 76, 59, 60 | 37, 76, 65; 59, 60, 65 |
+| Arrivals that the generator dropped, thousands | None | 0, 30, 148; 17, 352, 68 |
+| Seconds until the latency is normal | 5.2, 1.6, 7.4; 2.0, 6.6, 6.6 | 2.4, 0.2, 1.4; 1.8, 1.6, 0.8 |
+| Wait, s | 319, 7.3, 1.0; 0.3, 1.0, 0.3 | 32, 1.4, 0.5; 0.3, 0.5, 0.4 |
 
-The builds are now within each other's range. The generators used 48 to 66% of their cores against 28%, and the read p99 was 1.5 to 1.7 s against under 0.2 s, since an overload begins with waits.
+The newer build served more in five of six pairs, and about the same share of its peak. Its generators used 48 to 66% of their cores against 26 to 29%.
+The read p99 was 1.5 to 1.7 s, and once 4.1 s, against under 0.2 s, since an overload begins with waits.
 Both builds miss the goal of 95%. Their nodes stay busy, and take 15 to 33 µs for each success against 11 to 20 at the peak.
+
+**Scans of 1,000 keys,** at 10,000 a second on a one-core node, still lose 10 to 36% against `4d6a9338`: 7,723, 8,432, 8,131, 6,309 and 8,484 succeeded in 6 s, against 8,545, 11,041, 9,413, 9,800 and 10,264.
+Crossing the clients and nodes at a load average above 100 did not isolate it, since each pair varied by more.
 
 **`usage` under its tenant's overload.** `kv` offered 300,000 a second to one tenant with a million keys on three one-core nodes, which served about 260,000.
 `tenant usage` succeeded six times of six: in 11 and 20 s at `7824e6b9`, and in 1.6 to 9.8 s at `a69bae05`. The HTTP call took 0.8 to 2.2 s four times, and reached its timeout of 5 s once with each build.

@@ -318,7 +318,7 @@ func TestLargeReadThatCannotWaitForMemoryIsShed(t *testing.T) {
 	}, account, nil))
 	admissiontest.FillQueue(t, account.Streams)
 	admissiontest.FillShare(t, account.Small, admission.Owner{TenantID: 7, Class: admission.Overhead})
-	response, err := pool.Call(t.Context(), address, &wire.Request{Operation: wire.Operation_OPERATION_GET, TenantId: 7, Key: []byte("key")})
+	response, err := pool.Call(t.Context(), address, &wire.Request{Operation: wire.Operation_OPERATION_GET, TenantId: 7, Key: []byte("key"), TimeoutMs: 60_000})
 	require.NoError(t, err)
 	require.True(t, response.IsShed && response.IsLargeRead, response)
 }
@@ -341,7 +341,7 @@ func TestGetBehindAWaitingReadCopiesItsValueOnlyOnce(t *testing.T) {
 		}
 	}, account, nil))
 	get := func(key string, maxValueBytes uint32) *wire.Response {
-		response, err := pool.Call(t.Context(), address, &wire.Request{Operation: wire.Operation_OPERATION_GET, TenantId: 7, Key: []byte(key), MaxValueBytes: maxValueBytes})
+		response, err := pool.Call(t.Context(), address, &wire.Request{Operation: wire.Operation_OPERATION_GET, TenantId: 7, Key: []byte(key), MaxValueBytes: maxValueBytes, TimeoutMs: 60_000})
 		assert.NoError(t, err)
 		return response
 	}
