@@ -131,6 +131,7 @@ func (w *watcher) deliverEvents(ctx context.Context) error {
 	// waiting ends at nextResolvedAt while a resolved event is deferred.
 	waiting, stopWaiting := ctx, context.CancelFunc(func() {})
 	defer func() { stopWaiting() }()
+	deletionBackoff := task.NewBackoff(minPollBackoff, maxPollBackoff)
 	for {
 		if now := runtime.Now(); w.hasResults && !now.Before(w.nextResolvedAt) {
 			if err := w.addResolved(ctx, now); err != nil {
@@ -149,7 +150,11 @@ func (w *watcher) deliverEvents(ctx context.Context) error {
 			return err
 		}
 		if w.pollCount == 0 { // Only fenced parts have no poll.
-			return w.deliverDeletion()
+			if isDelivered, err := w.attemptDeletion(ctx, &deletionBackoff); isDelivered || err != nil {
+				return err
+			}
+			w.hasResults = true
+			continue
 		}
 		if err := w.receiveResults(waiting, ctx); err != nil || ctx.Err() != nil {
 			releaseResults(w.batch)
@@ -325,12 +330,4 @@ func (w *watcher) addResolved(ctx context.Context, now time.Time) (err error) {
 	text := position.encode()
 	w.events, w.bytesUntilResolved = append(w.events, Event{Type: EventResolved, Timestamp: lowest, Cursor: text}), max(minBytesPerCursor, bytesPerCursorByte*len(text))
 	return cmp.Or(err, checkCursorLength(text))
-}
-
-func (w *watcher) deliverDeletion() error {
-	timestamp := w.resolved + 1
-	for _, current := range w.listSegments() {
-		timestamp = max(timestamp, current.fencedAt)
-	}
-	return w.consumer.Deliver([]Event{{Type: EventTenantDeleted, TenantID: w.position.tenant, Timestamp: timestamp}})
 }

@@ -53,4 +53,4 @@ The next run aligned every waiting poll, and also collected the load generator's
 
 - Partitions have equal numbers of shards, not of requests. Only an administrator can read the loads, and placement already splits hot shards.
 - A hold moves with the cursors that were sent, its whole duration late, because the node cannot know which one was saved. Never moving it would make it a longer retention.
-- A tenant's `tenant_deleted` has the fence's timestamp and not `deleted_at`, which a tenant's token cannot read from the catalog.
+- A tenant's `tenant_deleted` has the timestamp of its highest fence and not `deleted_at`, which a tenant's token cannot read from the catalog.

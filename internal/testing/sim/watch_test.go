@@ -242,6 +242,29 @@ func TestWatchEndsWithItsTenantAndShowsNoSuccessor(t *testing.T) {
 	})
 }
 
+func TestDeletionEventIsAboveTheWritesOfUnwatchedShards(t *testing.T) {
+	for name, keys := range map[string]struct{ watched, written string }{"first_shard": {"key", "slow"}, "last_shard": {"slow", "key"}} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, Config{Retention: time.Minute}, func(c *Cluster) {
+				client, tenant := splitBetweenSkewedLeaders(c)
+				watch, stop := newStartedWatch(c, tenant, kvclient.WatchQuery{Key: []byte(keys.watched)})
+				// The request of a deletion reaches only the watched shard.
+				require.NoError(c, client.Do(&wire.Request{Operation: wire.Operation_OPERATION_FENCE, TenantId: uint64(tenant.ID), Key: []byte(keys.watched)}).Err())
+				c.Sleep(5 * time.Second)
+				resolvedCount := len(watch.listEvents(kvclient.EventResolved))
+				c.Sleep(5 * time.Second)
+				lastWrite := client.MustPut(tenant, keys.written)
+				require.Empty(c, watch.listEvents(kvclient.EventTenantDeleted), "a shard of the tenant still accepts writes")
+				require.Greater(c, len(watch.listEvents(kvclient.EventResolved)), resolvedCount, "the consumer would take the stream for broken")
+				client.DeleteTenant(tenant)
+				c.WaitUntil("the watch ends", func() bool { return len(watch.listEvents(kvclient.EventTenantDeleted)) > 0 })
+				require.NoError(c, stop())
+				require.Greater(c, watch.Events[len(watch.Events)-1].Timestamp, lastWrite.Timestamp)
+			})
+		})
+	}
+}
+
 func TestPartitionsDivideAnInitialScanOfAllTenants(t *testing.T) {
 	runScenario(t, Config{ShardCount: 4, Retention: 20 * time.Second}, func(c *Cluster) {
 		client := c.NewClient()
