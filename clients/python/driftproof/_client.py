@@ -1,6 +1,5 @@
 """The entry point, and the operations on the whole cluster."""
 
-import ssl
 from collections.abc import Generator, Sequence
 from datetime import timedelta
 from pathlib import Path
@@ -14,6 +13,7 @@ from ._results import Event
 from ._scope import Scope
 from ._session import Session
 from ._tenant import Tenant
+from ._tls import create_tls_context
 from ._watch import watch_events
 
 _MAX_TIMEOUT = timedelta(hours=1)
@@ -35,7 +35,7 @@ class Client(Scope):
         ca_file: str | Path | None = None,
         timeout: timedelta = timedelta(seconds=15),
     ) -> None:
-        tls_context = ssl.create_default_context(cafile=ca_file)
+        tls_context = create_tls_context(ca_file)
         nodes = [Node(require_type("an element of urls", url, str), tls_context) for url in require_type("urls", urls, list, tuple)]
         if not nodes:
             raise TypeError("urls is empty")

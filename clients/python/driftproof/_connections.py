@@ -1,6 +1,7 @@
 """The connections to the nodes."""
 
 import contextlib
+import encodings.idna  # noqa: F401 The first connection would import it, and a fork could copy the lock of that import.
 import http.client
 import io
 import os
@@ -10,6 +11,8 @@ import ssl
 import threading
 import urllib.parse
 import weakref
+
+from ._tls import SecureConnection
 
 _MAX_IDLE_CONNECTIONS = 64
 _UPLOAD_BLOCK_BYTES = 64 << 10
@@ -67,7 +70,7 @@ class Node:
                     return connection
                 connection.close()
         if self.is_secure:
-            connection = http.client.HTTPSConnection(self._host, self._port, timeout=timeout_seconds, context=self._tls_context)
+            connection = SecureConnection(self._host, self._port, timeout_seconds, self._tls_context)
         else:
             connection = http.client.HTTPConnection(self._host, self._port, timeout=timeout_seconds)
         connection.response_class = _StrictResponse

@@ -1,0 +1,115 @@
+"""TLS that is safe across a fork.
+
+OpenSSL runs without the GIL, so a child could inherit one of its global locks from another thread, and block permanently.
+Each thread therefore holds a lock of its own during a call of OpenSSL, and a fork takes all of those.
+The sockets are non-blocking, and wait for the network without that lock, so that a silent node delays no fork.
+"""
+
+import contextlib
+import http.client
+import os
+import selectors
+import ssl
+import threading
+import time
+import weakref
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+# Unlike epoll, these need no descriptor of their own. Windows has no poll.
+_Selector = getattr(selectors, "PollSelector", selectors.SelectSelector)
+
+# It guards _thread_locks and _locks_of_fork. All locks are reentrant, because a signal handler can fork.
+_registry_lock = threading.RLock()
+_thread_locks: "weakref.WeakSet[threading.RLock]" = weakref.WeakSet()
+_locks_of_fork = contextlib.ExitStack()
+
+
+class _ThreadState(threading.local):
+    def __init__(self) -> None:
+        self.lock = threading.RLock()
+        with _registry_lock:
+            _thread_locks.add(self.lock)
+
+
+_thread_state = _ThreadState()
+
+
+def _block_openssl_calls() -> None:
+    _registry_lock.acquire()
+    _locks_of_fork.callback(_registry_lock.release)
+    for lock in list(_thread_locks):
+        _locks_of_fork.enter_context(lock)
+
+
+def _resume_openssl_calls() -> None:
+    _locks_of_fork.pop_all().close()
+
+
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(before=_block_openssl_calls, after_in_parent=_resume_openssl_calls, after_in_child=_resume_openssl_calls)
+
+
+class _Socket(ssl.SSLSocket):
+    """sendall and recv_into use send and read."""
+
+    def settimeout(self, timeout_seconds: float | None) -> None:
+        self._timeout_seconds = timeout_seconds or 0
+        super().settimeout(0)
+
+    def gettimeout(self) -> float:
+        """The base class restores this timeout after the handshake."""
+        return self._timeout_seconds
+
+    def do_handshake(self, *arguments: Any) -> None:
+        self._call_openssl(super().do_handshake, arguments)
+
+    def read(self, *arguments: Any) -> Any:
+        return self._call_openssl(super().read, arguments)
+
+    def send(self, *arguments: Any) -> Any:
+        return self._call_openssl(super().send, arguments)
+
+    def _call_openssl(self, method: Callable[..., Any], arguments: tuple[Any, ...]) -> Any:
+        deadline = time.monotonic() + self._timeout_seconds
+        while True:
+            try:
+                with _thread_state.lock:
+                    return method(*arguments)
+            except ssl.SSLWantReadError:
+                event = selectors.EVENT_READ
+            except ssl.SSLWantWriteError:
+                event = selectors.EVENT_WRITE
+            with _Selector() as selector:
+                selector.register(self.fileno(), event)
+                if not selector.select(deadline - time.monotonic()):
+                    raise TimeoutError("timed out")
+
+
+def create_tls_context(ca_file: str | Path | None) -> ssl.SSLContext:
+    with _thread_state.lock:
+        context = ssl.create_default_context(cafile=ca_file)
+    context.sslsocket_class = _Socket
+    return context
+
+
+class SecureConnection(http.client.HTTPConnection):
+    """tls_context is a result of create_tls_context."""
+
+    default_port = http.client.HTTPS_PORT
+
+    def __init__(self, host: str, port: int, timeout_seconds: float, tls_context: ssl.SSLContext) -> None:
+        super().__init__(host, port, timeout_seconds)
+        self._tls_context = tls_context
+
+    def connect(self) -> None:
+        super().connect()
+        try:
+            with _thread_state.lock:
+                self.sock = self._tls_context.wrap_socket(self.sock, server_hostname=self.host, do_handshake_on_connect=False)
+            self.sock.settimeout(self.timeout)
+            self.sock.do_handshake()
+        except BaseException:
+            self.close()
+            raise
