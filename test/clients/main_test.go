@@ -133,9 +133,13 @@ func runConformanceSuite(t *testing.T, tested *language) {
 		"DelayedRangeDeletion": f.checkDelayedRangeDeletion, "LateCreation": f.checkLateCreation, "KeysForProxies": f.checkKeysForProxies,
 		"ForeignResponses": f.checkForeignResponses, "EarlyRefusal": f.checkEarlyRefusal, "SlowTransfers": f.checkSlowTransfers, "TransactionExpiry": f.checkTransactionExpiry,
 		"BatchKeepsItsFirstAttempt": f.checkBatchKeepsItsFirstAttempt, "FirstWriteAfterALostResponse": f.checkFirstWriteAfterALostResponse,
-		"CreationAfterAFailedAttempt": f.checkCreationAfterAFailedAttempt,
+		"CreationAfterAFailedAttempt": f.checkCreationAfterAFailedAttempt, "RotationDuringABatch": f.checkRotationDuringABatch,
+		"SilentWatchStart": f.checkSilentWatchStart, "FailoverOfOneCall": f.checkFailoverOfOneCall,
 	} {
 		t.Run(name, check)
+	}
+	if tested == python {
+		t.Run("ForkDuringTLSCalls", f.checkForkDuringTLSCalls)
 	}
 }
 

@@ -10,7 +10,7 @@ export class Attempt {
   readonly #request: http.ClientRequest;
   readonly #url: string;
   readonly #isWrite: boolean;
-  readonly #timeoutMs: number;
+  #timeoutMs: number;
   #isConnected = false;
   #interrupt: (cause: Error) => void = ignoreError;
   /** It is undefined except during a wait. */
@@ -85,8 +85,9 @@ export class Attempt {
     );
   }
 
-  /** Yields the complete lines of each chunk. The stream has no orderly end, so it always fails. */
-  async *readLines(response: http.IncomingMessage): AsyncGenerator<string[], never> {
+  /** Yields the complete lines of each chunk. The stream has no orderly end, so it always fails. Each wait gets idleMs more. */
+  async *readLines(response: http.IncomingMessage, idleMs: number): AsyncGenerator<string[], never> {
+    this.#timeoutMs += idleMs;
     const chunks: AsyncIterator<string> = response.setEncoding("utf8")[Symbol.asyncIterator]();
     for (let partialLine = ""; ;) {
       const { done, value: chunk } = await this.#waitFor(chunks.next());

@@ -1,4 +1,4 @@
-import { randomInt, randomUUID } from "node:crypto";
+import { randomUUID } from "node:crypto";
 import { readFileSync } from "node:fs";
 import type http from "node:http";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -7,6 +7,7 @@ import { CallQueue } from "./call-queue.js";
 import type { Node } from "./connections.js";
 import { encodeHeaderValue, type Fields, formatQuery } from "./encoding.js";
 import { combineAttempts, DriftproofError, isRetryable } from "./errors.js";
+import { Failover, NodeRing } from "./failover.js";
 import { FirstAttempt, MAX_SESSION_AGE_MS } from "./first-attempt.js";
 import { type ContentReader, parseDocument, readDocument, readError } from "./responses.js";
 import { type Document, decodeError } from "./results.js";
@@ -38,7 +39,8 @@ export interface Request {
 }
 
 export interface Response<Content> {
-  node: Node;
+  /** The request had this one. */
+  token: string | undefined;
   content: Content;
   /** It is true if an earlier attempt may have been applied. */
   followsUnknownOutcome: boolean;
@@ -70,11 +72,10 @@ export class Backoff {
 export class Session {
   timestamp = 0n;
   readonly timeoutMs: number;
-  readonly #nodes: Node[];
+  readonly ring: NodeRing;
   readonly #tokenFile: string | undefined;
   readonly #attempts = new Set<Attempt>();
   readonly #queue: CallQueue;
-  #nodeIndex: number;
   #token: string | undefined;
   #isClosed = false;
   /** This is when a response last raised timestamp. */
@@ -83,14 +84,9 @@ export class Session {
   constructor(nodes: Node[], token: string | undefined, tokenFile: string | undefined, timeoutMs: number) {
     this.timeoutMs = timeoutMs;
     this.#queue = new CallQueue(MAX_CONCURRENT_CALLS, MAX_CONCURRENT_CALLS_PER_TENANT, timeoutMs);
-    this.#nodes = nodes;
-    this.#nodeIndex = randomInt(nodes.length);
+    this.ring = new NodeRing(nodes);
     this.#tokenFile = tokenFile;
     this.#token = tokenFile === undefined ? token : readToken(tokenFile);
-  }
-
-  get #currentNode(): Node {
-    return this.#nodes[this.#nodeIndex] as Node;
   }
 
   close(): void {
@@ -98,7 +94,7 @@ export class Session {
     for (const attempt of this.#attempts) {
       attempt.abort();
     }
-    for (const node of this.#nodes) {
+    for (const node of this.ring.nodes) {
       node.close();
     }
   }
@@ -114,11 +110,14 @@ export class Session {
     return new FirstAttempt(performance.now() - this.#advancedAt > MAX_SESSION_AGE_MS ? 0n : this.timestamp, resultMs);
   }
 
-  /** Continues with the next node, unless another call has done so. */
-  leaveNode(node: Node): void {
-    if (this.#currentNode === node) {
-      this.#nodeIndex = (this.#nodeIndex + 1) % this.#nodes.length;
+  /** Returns whether the token file has another token. */
+  reloadToken(refusedToken: string | undefined): boolean {
+    try {
+      this.#token = this.#tokenFile === undefined ? this.#token : readToken(this.#tokenFile);
+    } catch {
+      // The file may be in the middle of its replacement.
     }
+    return this.#token !== refusedToken;
   }
 
   fetchDocument(request: Request): Promise<Document> {
@@ -128,14 +127,20 @@ export class Session {
   /** Every attempt has the same key, so a repeat returns the first result. */
   async sendWrite(request: Request, idempotencyKey: string = randomUUID(), resultMs = 0): Promise<Document> {
     const headers = { ...request.headers, "Idempotency-Key": idempotencyKey };
-    const response = await this.runCall(request, (backoff) =>
-      this.sendAttempts({ ...request, headers, isWrite: true, firstAttempt: this.makeFirstAttempt(resultMs) }, backoff, readDocument),
+    return this.runCall(request, (backoff) =>
+      this.#sendRequest({ ...request, headers, isWrite: true, firstAttempt: this.makeFirstAttempt(resultMs) }, backoff, readDocument),
     );
-    return response.content;
   }
 
   async fetchContent<Content>(request: Request, readContent: ContentReader<Content>): Promise<Content> {
-    return (await this.runCall(request, (backoff) => this.sendAttempts(request, backoff, readContent))).content;
+    return this.runCall(request, (backoff) => this.#sendRequest(request, backoff, readContent));
+  }
+
+  async #sendRequest<Content>(request: Request, backoff: Backoff, readContent: ContentReader<Content>): Promise<Content> {
+    const failover = new Failover(this.ring);
+    const response = await this.sendAttempts(request, backoff, readContent, failover);
+    failover.recordAnswer();
+    return response.content;
   }
 
   /** Runs call once request's tenant and the client have a free slot. Its timeout starts then. */
@@ -144,14 +149,19 @@ export class Session {
   }
 
   /** It must be called within runCall. */
-  async sendAttempts<Content>(request: Request, backoff: Backoff, readContent: ContentReader<Content>): Promise<Response<Content>> {
+  async sendAttempts<Content>(
+    request: Request,
+    backoff: Backoff,
+    readContent: ContentReader<Content>,
+    failover: Failover,
+  ): Promise<Response<Content>> {
     for (let mayBeApplied = false; ;) {
-      const [node, token] = [this.#currentNode, this.#token];
+      const token = this.#token;
       try {
-        const attempt = this.#startAttempt(node, request, 0);
+        const attempt = this.#startAttempt(failover, request);
         try {
           const response = await this.#receiveResponse(attempt, request);
-          return { node, content: await readContent(attempt, response), followsUnknownOutcome: mayBeApplied };
+          return { token, content: await readContent(attempt, response), followsUnknownOutcome: mayBeApplied };
         } finally {
           this.#attempts.delete(attempt);
         }
@@ -164,7 +174,11 @@ export class Session {
           request.firstAttempt?.recordUnknownOutcome();
         }
         const isTooLate = error.code === "stale_attempt" && request.firstAttempt?.renew(this.timestamp) === false;
-        if (isTooLate || !(await this.#prepareRetry(error, node, token, backoff)) || (mayBeApplied && request.isUnrepeatable)) {
+        const isUnrepeatable = mayBeApplied && request.isUnrepeatable;
+        if (isUnrepeatable) {
+          this.ring.leaveNode(failover.node);
+        }
+        if (isTooLate || isUnrepeatable || !(await this.#prepareRetry(error, failover, token, backoff))) {
           throw combineAttempts(error, mayBeApplied);
         }
       }
@@ -172,14 +186,22 @@ export class Session {
   }
 
   /** Yields the lines of one response. It returns if the caller should open another, as it should after idleMs without data. */
-  async *streamDocuments(request: Request, backoff: Backoff, idleMs: number, signal?: AbortSignal): AsyncGenerator<Document, void> {
+  async *streamDocuments(
+    request: Request,
+    backoff: Backoff,
+    failover: Failover,
+    idleMs: number,
+    signal?: AbortSignal,
+  ): AsyncGenerator<Document, void> {
     signal?.throwIfAborted();
-    const [node, token] = [this.#currentNode, this.#token];
-    const attempt = this.#startAttempt(node, request, idleMs);
+    const token = this.#token;
+    const attempt = this.#startAttempt(failover, request);
     const abortAttempt = () => attempt.abort();
     signal?.addEventListener("abort", abortAttempt);
     try {
-      for await (const lines of attempt.readLines(await this.#receiveResponse(attempt, request))) {
+      const response = await this.#receiveResponse(attempt, request);
+      failover.recordAnswer();
+      for await (const lines of attempt.readLines(response, idleMs)) {
         for (const line of lines) {
           signal?.throwIfAborted();
           const document = parseDocument(attempt, line);
@@ -191,7 +213,7 @@ export class Session {
       }
     } catch (error) {
       signal?.throwIfAborted();
-      if (!(error instanceof DriftproofError && (await this.#prepareRetry(error, node, token, backoff)))) {
+      if (!(error instanceof DriftproofError && (await this.#prepareRetry(error, failover, token, backoff)))) {
         throw error;
       }
     } finally {
@@ -201,27 +223,29 @@ export class Session {
     }
   }
 
-  /** Returns whether another attempt should follow the one that got error from node with token. */
-  async #prepareRetry(error: DriftproofError, node: Node, token: string | undefined, backoff: Backoff): Promise<boolean> {
-    if (error.code === "unauthenticated" && this.#tokenFile !== undefined) {
-      try {
-        this.#token = readToken(this.#tokenFile);
-      } catch {
-        // The file may be in the middle of its replacement.
-      }
-      return this.#token !== token && backoff.waitForRetry();
+  /** Returns whether another attempt should follow the one that got error with token. */
+  async #prepareRetry(error: DriftproofError, failover: Failover, token: string | undefined, backoff: Backoff): Promise<boolean> {
+    if (error.code === "unauthenticated") {
+      return this.reloadToken(token) && backoff.waitForRetry();
     }
-    if (!isRetryable(error) || this.#isClosed) {
+    if (!isRetryable(error)) {
+      failover.recordAnswer();
       return false;
     }
+    if (this.#isClosed) {
+      return false;
+    }
+    // Only the failure of a connection has a cause.
+    if (error.cause !== undefined) {
+      failover.recordConnectionFailure();
+    }
     if (error.code !== "stale_attempt") {
-      this.leaveNode(node);
+      failover.advanceNode(error.code === "overloaded");
     }
     return backoff.waitForRetry();
   }
 
-  /** idleMs is 0 except for a stream. */
-  #startAttempt(node: Node, request: Request, idleMs: number): Attempt {
+  #startAttempt({ node }: Failover, request: Request): Attempt {
     if (this.#isClosed) {
       throw new DriftproofError("unavailable", "the client is closed");
     }
@@ -234,7 +258,7 @@ export class Session {
       ...(this.#token && { Authorization: `Bearer ${this.#token}` }),
     };
     const started = node.startRequest({ method: request.method, path, headers });
-    const attempt = new Attempt(started, node.url, request.isWrite === true, timeoutMs + SOCKET_MARGIN_MS + idleMs);
+    const attempt = new Attempt(started, node.url, request.isWrite === true, timeoutMs + SOCKET_MARGIN_MS);
     this.#attempts.add(attempt);
     return attempt;
   }

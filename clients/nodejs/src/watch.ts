@@ -1,4 +1,5 @@
 import { encodeOptions, formatBody, listOptions, type OptionName } from "./encoding.js";
+import { Failover } from "./failover.js";
 import type { ClusterWatchOptions } from "./options.js";
 import { decodeEvent, type Event } from "./results.js";
 import { Backoff, type Request, type Session } from "./session.js";
@@ -20,6 +21,7 @@ export async function* watchEvents(
   const { signal, ...query } = options;
   const fields = encodeOptions(query, permittedNames);
   const backoff = new Backoff(session.timeoutMs);
+  const failover = new Failover(session.ring);
   // A new stream repeats the events that followed its cursor. These sets keep them from being yielded twice.
   const sinceCursor = new Set<string>();
   const expectedRepeats = new Set<string>();
@@ -27,7 +29,8 @@ export async function* watchEvents(
     for (const identity of sinceCursor) {
       expectedRepeats.add(identity);
     }
-    for await (const document of session.streamDocuments({ ...request, body: formatBody(fields) }, backoff, MAX_PROGRESS_MS, signal)) {
+    const body = formatBody(fields);
+    for await (const document of session.streamDocuments({ ...request, body }, backoff, failover, MAX_PROGRESS_MS, signal)) {
       const event = decodeEvent(document);
       session.observeTimestamp(event.timestamp);
       if (document.type === "resolved") {

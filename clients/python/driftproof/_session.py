@@ -17,6 +17,7 @@ from typing import Any
 from ._connections import Node, write_request
 from ._encoding import Fields, encode_header_value, format_query
 from ._errors import DriftproofError, combine_attempts, is_retryable
+from ._failover import Failover, NodeRing
 from ._first_attempt import MAX_SESSION_AGE_SECONDS, FirstAttempt
 from ._responses import parse_document, read_document, read_error
 from ._results import decode_error
@@ -27,6 +28,8 @@ _MIN_DELAY_SECONDS, _MAX_DELAY_SECONDS = 0.002, 0.5
 _ATTEMPT_SHARE = 1 / 3
 # The socket outlasts the node's timeout by this long, so that the node can name the cause.
 _SOCKET_MARGIN_SECONDS = 1
+
+_ContentReader = Callable[[http.client.HTTPResponse], Any]
 
 
 @dataclass(slots=True)
@@ -44,7 +47,8 @@ class Request:
 
 @dataclass(slots=True)
 class Response:
-    node: Node
+    # The request had this one.
+    token: str | None
     content: Any
     # It is true if an earlier attempt may have been applied.
     follows_unknown_outcome: bool
@@ -75,7 +79,7 @@ class Session:
         # This is when a response last raised timestamp.
         self._advanced_at = -math.inf
         self.timeout_seconds = timeout_seconds
-        self._nodes, self._node_index = nodes, random.randrange(len(nodes))
+        self.ring = NodeRing(nodes)
         self._token_file = token_file
         self._token = _read_token(token_file) if token_file else token
         self._locks_by_process_id: dict[int, threading.Lock] = {}
@@ -88,7 +92,7 @@ class Session:
 
     def close(self) -> None:
         self._is_closed = True
-        for node in self._nodes:
+        for node in self.ring.nodes:
             node.close()
 
     def observe_timestamp(self, timestamp: int) -> None:
@@ -100,11 +104,13 @@ class Session:
         is_idle = time.monotonic() - self._advanced_at > MAX_SESSION_AGE_SECONDS
         return FirstAttempt(0 if is_idle else self.timestamp, result_milliseconds)
 
-    def leave_node(self, node: Node) -> None:
-        """Continue with the next node, unless another call has done so."""
-        with self._lock:
-            if self._nodes[self._node_index] is node:
-                self._node_index = (self._node_index + 1) % len(self._nodes)
+    def reload_token(self, refused_token: str | None) -> bool:
+        """Return whether the token file has another token."""
+        if self._token_file:
+            # The file may be in the middle of its replacement.
+            with contextlib.suppress(OSError, TypeError):
+                self._token = _read_token(self._token_file)
+        return self._token != refused_token
 
     def fetch_document(self, request: Request) -> Any:
         return self.send_request(request).content
@@ -115,30 +121,36 @@ class Session:
         request.is_write, request.first_attempt = True, self.make_first_attempt(result_milliseconds)
         return self.fetch_document(request)
 
-    def send_request(
-        self, request: Request, backoff: Backoff | None = None, read_content: Callable[[http.client.HTTPResponse], Any] = read_document
-    ) -> Response:
-        backoff = backoff or Backoff(self.timeout_seconds)
+    def send_request(self, request: Request, read_content: _ContentReader = read_document) -> Response:
+        failover = Failover(self.ring)
+        response = self.send_attempts(request, Backoff(self.timeout_seconds), failover, read_content)
+        failover.record_answer()
+        return response
+
+    def send_attempts(self, request: Request, backoff: Backoff, failover: Failover, read_content: _ContentReader) -> Response:
         may_be_applied = False
         while True:
-            node, token = self._nodes[self._node_index], self._token
+            token = self._token
             try:
-                with self._open_response(node, token, request) as response:
-                    return Response(node, read_content(response), may_be_applied)
+                with self._open_response(failover, token, request) as response:
+                    return Response(token, read_content(response), may_be_applied)
             except DriftproofError as error:
                 may_be_applied |= request.is_write and error.code == "outcome_unknown"
                 first_attempt = request.first_attempt
                 if first_attempt and error.code == "outcome_unknown":
                     first_attempt.record_unknown_outcome()
                 is_too_late = first_attempt and error.code == "stale_attempt" and not first_attempt.renew(self.timestamp)
-                if is_too_late or not self._prepare_retry(error, node, token, backoff) or (may_be_applied and not request.is_idempotent):
+                if is_unrepeatable := may_be_applied and not request.is_idempotent:
+                    self.ring.leave_node(failover.node)
+                if is_too_late or is_unrepeatable or not self._prepare_retry(error, failover, token, backoff):
                     raise combine_attempts(error, may_be_applied) from error.__cause__
 
-    def stream_documents(self, request: Request, backoff: Backoff, idle_seconds: float) -> Generator[Any, None, None]:
+    def stream_documents(self, request: Request, backoff: Backoff, failover: Failover, idle_seconds: float) -> Generator[Any, None, None]:
         """Yield the lines of one response. Return if the caller should open another, as it should after idle_seconds without data."""
-        node, token = self._nodes[self._node_index], self._token
+        token = self._token
         try:
-            with self._open_response(node, token, request, idle_seconds) as response:
+            with self._open_response(failover, token, request, idle_seconds) as response:
+                failover.record_answer()
                 while (line := response.readline()).endswith(b"\n"):
                     document = parse_document(line)
                     if document["type"] == "error":
@@ -146,27 +158,28 @@ class Session:
                     yield document
                 raise ConnectionError("the stream has ended")
         except DriftproofError as error:
-            if not self._prepare_retry(error, node, token, backoff):
+            if not self._prepare_retry(error, failover, token, backoff):
                 raise
 
-    def _prepare_retry(self, error: DriftproofError, node: Node, token: str | None, backoff: Backoff) -> bool:
-        """Return whether another attempt should follow the one that got error from node with token."""
-        if error.code == "unauthenticated" and self._token_file:
-            # The file may be in the middle of its replacement.
-            with contextlib.suppress(OSError, TypeError):
-                self._token = _read_token(self._token_file)
-            return self._token != token and backoff.wait_for_retry()
-        if not is_retryable(error) or self._is_closed:
+    def _prepare_retry(self, error: DriftproofError, failover: Failover, token: str | None, backoff: Backoff) -> bool:
+        """Return whether another attempt should follow the one that got error with token."""
+        if error.code == "unauthenticated":
+            return self.reload_token(token) and backoff.wait_for_retry()
+        if not is_retryable(error):
+            failover.record_answer()
+            return False
+        if self._is_closed:
             return False
         if error.code != "stale_attempt":
-            self.leave_node(node)
+            failover.advance_node(error.code == "overloaded")
         return backoff.wait_for_retry()
 
     @contextlib.contextmanager
     def _open_response(
-        self, node: Node, token: str | None, request: Request, idle_seconds: float = 0
+        self, failover: Failover, token: str | None, request: Request, idle_seconds: float = 0
     ) -> Iterator[http.client.HTTPResponse]:
-        """Make one attempt. Each failure, also while the response is read, is a DriftproofError."""
+        """Make one attempt. Each failure, also while the body is read, is a DriftproofError. Only the body gets idle_seconds more."""
+        node = failover.node
         timeout_seconds = max(0.001, self.timeout_seconds * _ATTEMPT_SHARE)
         target = f"{request.path}?{format_query(request.query | {'timeout': f'{timeout_seconds:.3f}s'})}"
         headers = request.headers | {"Driftproof-After": str(self.timestamp)}
@@ -178,7 +191,9 @@ class Session:
         try:
             with contextlib.ExitStack() as cleanup:
                 self._require_open()
-                connection = node.acquire_connection(timeout_seconds + _SOCKET_MARGIN_SECONDS + idle_seconds)
+                connection = node.acquire_connection(timeout_seconds + _SOCKET_MARGIN_SECONDS)
+                # The connection drops its socket if the response will close it.
+                open_socket = connection.sock
                 cleanup.callback(connection.close)
                 self._require_open()
                 if request.is_write:
@@ -192,9 +207,12 @@ class Session:
                     self._advanced_at = time.monotonic()
                 error = None if response.status < http.client.MULTIPLE_CHOICES else read_error(response, failure_code)
                 if not error:
+                    if idle_seconds:
+                        open_socket.settimeout(timeout_seconds + _SOCKET_MARGIN_SECONDS + idle_seconds)
                     yield response
                 cleanup.pop_all()
         except (OSError, http.client.HTTPException) as cause:
+            failover.record_connection_failure()
             raise DriftproofError(failure_code, f"the connection to {node.url} failed: {cause!r}") from cause
         node.release_connection(connection)
         if error:

@@ -6,6 +6,7 @@ import math
 from collections.abc import Generator
 
 from ._encoding import Fields, format_body
+from ._failover import Failover
 from ._results import Event, decode_event
 from ._session import Backoff, Request, Session
 
@@ -16,13 +17,15 @@ _EventIdentity = tuple[str, int, bytes, int]
 
 
 def watch_events(session: Session, request: Request, fields: Fields, is_single_tenant: bool) -> Generator[Event, None, None]:
-    backoff = Backoff(session.timeout_seconds)
+    backoff, failover = Backoff(session.timeout_seconds), Failover(session.ring)
     # A new stream repeats the events that followed its cursor. These sets keep them from being yielded twice.
     since_cursor: set[_EventIdentity] = set()
     expected_repeats: set[_EventIdentity] = set()
     while True:
         expected_repeats |= since_cursor
-        documents = session.stream_documents(dataclasses.replace(request, body=format_body(fields)), backoff, _MAX_PROGRESS_SECONDS)
+        documents = session.stream_documents(
+            dataclasses.replace(request, body=format_body(fields)), backoff, failover, _MAX_PROGRESS_SECONDS
+        )
         with contextlib.closing(documents):
             for event in map(decode_event, documents):
                 session.observe_timestamp(event.timestamp)
