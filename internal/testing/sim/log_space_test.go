@@ -43,6 +43,33 @@ func TestIdleLogFitsBelowTheLastFloor(t *testing.T) {
 	}
 }
 
+// No Raft snapshot fits on these disks, so the entries that the node has missed must outlast the segments of a smaller log.
+func TestSmallerLogKeepsTheEntriesOfAnAbsentPeer(t *testing.T) {
+	const reserveBytes = 32 << 20
+	config := Config{SegmentBytes: reserveBytes / 16, LogRetention: 20 * time.Second, RepairDelay: time.Hour, GCInterval: 10 * time.Second}
+	runScenarioWithSeeds(t, 1, config, func(c *Cluster) {
+		client, tenant, _ := createTenantWithKey(c)
+		var restores []func()
+		for _, node := range c.Nodes {
+			restores = append(restores, reportFreeSpace(node, reserveBytes/16+reserveBytes/32, reserveBytes))
+		}
+		c.Sleep(time.Minute)
+		c.Partition(c.Nodes[2])
+		c.Sleep(5 * time.Second)
+		require.True(c, client.CreateSnapshot(tenant, time.Second, 0).IsServed())
+		c.Sleep(time.Minute)
+		c.HealNetwork()
+		c.Sleep(15 * time.Second)
+		c.Partition(c.Nodes[0])
+		c.Sleep(10 * time.Second)
+		require.True(c, client.DeleteTenant(tenant).IsServed())
+		c.HealNetwork()
+		for _, restore := range restores {
+			restore()
+		}
+	})
+}
+
 func TestRunningNodeReleasesOnlyItsOwnBallast(t *testing.T) {
 	const reserveBytes = 10 << 20
 	runScenarioWithSeeds(t, 1, Config{}, func(c *Cluster) {
