@@ -8,6 +8,7 @@
 package restore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -77,6 +78,8 @@ type Run struct {
 	source *Source
 	// tenants are those of source that are restored, in name order.
 	tenants []*wire.Tenant
+	// mayBePublished is set once a request that names the new tenant has no known outcome, which includes those of an earlier process.
+	mayBePublished bool
 
 	mutex    sync.Mutex
 	progress *wire.RestoreProgress
@@ -84,7 +87,7 @@ type Run struct {
 
 // NewRun continues from progress, which is nil for a new restore.
 func NewRun(config Config, progress *wire.RestoreProgress) *Run {
-	run := &Run{config: config, progress: &wire.RestoreProgress{}}
+	run := &Run{config: config, progress: &wire.RestoreProgress{}, mayBePublished: progress.GetPhase() == wire.RestorePhase_RESTORE_PHASE_PUBLISHING}
 	if progress != nil {
 		run.progress = progress.CloneVT()
 	}
@@ -163,6 +166,9 @@ func (r *Run) describeInterruption(cause error) error {
 	switch options, progress := r.config.Options, r.GetProgress(); {
 	case options.InPlace:
 		return fmt.Errorf("%w\nTenant %s may be partly rolled back. Repeat the restore", cause, options.Tenant)
+	case options.Tenant != "" && r.mayBePublished:
+		return fmt.Errorf("%w\nIf tenant %s appears with ID %d, it has all its data; check its limits. Otherwise repeat the restore",
+			cause, cmp.Or(options.NewName, options.Tenant), progress.TenantId)
 	case options.Tenant != "":
 		return fmt.Errorf("%w\nNo tenant was created, and the cluster deletes what was written. Repeating the restore is safe", cause)
 	case progress.StartedAt != 0:

@@ -118,18 +118,16 @@ func (r *Run) publishTenant(ctx context.Context, name string) error {
 	}
 	r.config.Printf("Publishing tenant %s", name)
 	var published *wire.Tenant
-	var isUncertain bool
 	err := r.call(ctx, func(ctx context.Context) (err error) {
 		published, err = r.config.Session.PublishReservedTenant(ctx, request)
 		r.recordCreation(kvclient.TenantInfo{CreatedAt: hlc.Timestamp(published.GetCreatedAt())})
-		isUncertain = isUncertain || wire.CodeOf(err) == wire.Code_CODE_OUTCOME_UNKNOWN
+		r.mayBePublished = r.mayBePublished || wire.CodeOf(err) == wire.Code_CODE_OUTCOME_UNKNOWN
 		return err
 	})
-	if err != nil && isUncertain {
-		if publishedID, _ := r.findTenantID(ctx, name); publishedID != uint64(id) {
-			return fmt.Errorf("%w\nIf tenant %s appears with ID %d, it has all its data; check its limits. Otherwise repeat the restore", err, name, id)
+	if err != nil && r.mayBePublished {
+		if publishedID, _ := r.findTenantID(ctx, name); publishedID == uint64(id) {
+			return nil
 		}
-		return nil
 	}
 	if err != nil {
 		return r.describeInterruption(err)
