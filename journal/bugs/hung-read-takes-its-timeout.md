@@ -27,3 +27,6 @@ The tests are `TestLeaderWithAHungReadTransfersBesideSlowDisks` and `TestLeaderW
 
 **Cost.** A read of a file takes 16 ns more. On a contended host, `BenchmarkGetBeyondCache` took 17 to 22 µs in five runs before, and 18 to 29 in six afterwards. Its profiles show no cause, and each run builds other tables.
 A call of a node to itself needs an entry in a map, and took 0.6 to 1.1 µs instead of 0.5 to 0.9. Reads of the Raft log are not timed.
+
+**A full successor.** An independent model showed that two nodes with hung reads gave every shard to a full third one, which kept them and failed 36 of 36 puts. It is no successor now while a majority has space: `TestLeaderWithAHungReadTransfersToNoFullNodeBesideAMajorityWithSpace`.
+If the third has a disk that is slower than the majority's, the shards stay on a hung node, as they do at a drain.

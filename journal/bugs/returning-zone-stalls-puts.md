@@ -56,3 +56,5 @@ An exemption for a fixed time lost on paper, because one pause would end the pac
 | The first table's load: the time until the node is ready | 4.6, 4.5, 4.0 s | 5.0, 4.6, 4.4 s |
 
 A commit that takes under 50 ms still waits for the slow follower during the catch-up. A shard whose last write was slow for another reason is not paced. Each proposal costs one more subtraction.
+
+**Grants.** An independent model showed that a shard with slow commits still waited for the grants of paced, idle shards: its puts stayed slow for 9 to 41 s, against 3 s without pacing. Such a waiter now starts their fetches: `TestPacedFetchesStartOnceAShardWithSlowCommitsWaitsForTheirGrants`.

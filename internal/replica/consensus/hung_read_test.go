@@ -54,3 +54,22 @@ func TestLeaderWithAHungReadTransfersOnlyToANodeWithoutOne(t *testing.T) {
 	require.NotNil(t, third.member.leader, "a degraded and overloaded node is no successor")
 	require.Equal(t, term+1, third.member.term)
 }
+
+// A full leader would refuse the puts that the other two can commit.
+func TestLeaderWithAHungReadTransfersToNoFullNodeBesideAMajorityWithSpace(t *testing.T) {
+	c := &testCluster{t: t}
+	c.performAction("create")
+	c.performAction("run")
+	first, second, full := c.findNode("n1"), c.findNode("n2"), c.findNode("n3")
+	second.setHungRead()
+	full.conditions.IsDiskFull = true
+	c.performAction("run")
+	first.setHungRead()
+	c.performAction("run")
+	require.NotNil(t, first.member.leader)
+
+	second.conditions.IsDiskFull = true
+	c.performAction("run")
+	c.performAction("run")
+	require.NotNil(t, full.member.leader, "no put can commit, and the gets still hang")
+}

@@ -26,7 +26,8 @@ func (l *Leader) isEligibleSuccessor(member *wire.Replica, progress tracker.Prog
 		return false
 	}
 	peer := l.member.getPeer(member.Node())
-	if peer.HasHungRead && l.member.host.Conditions().HasHungRead { // The two would exchange the leadership without end.
+	// Two nodes with hung reads would exchange the leadership without end, and a full one could not return it.
+	if l.member.host.Conditions().HasHungRead && (peer.HasHungRead || (peer.DiskFull && l.member.HasQuorumWithSpace(0))) {
 		return false
 	}
 	return peer.IsAlive() && !l.member.isSlow(peer.SyncLatency) && !peer.ClockUnhealthy && !peer.IsDraining

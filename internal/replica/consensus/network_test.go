@@ -136,7 +136,7 @@ func (n *testNode) sendHeartbeat(to *testNode) {
 	}
 	runs, heartbeat := n.table.GetView().Runs, n.table.MakeHeartbeat(to.id, n.readClock())
 	heartbeat.IsOverloaded, heartbeat.SyncLatency = n.conditions.IsOverloaded, int64(n.conditions.SyncLatency)
-	heartbeat.IsDegraded, heartbeat.HasHungRead = n.conditions.IsDegraded, n.conditions.HasHungRead
+	heartbeat.IsDegraded, heartbeat.HasHungRead, heartbeat.DiskFull = n.conditions.IsDegraded, n.conditions.HasHungRead, n.conditions.IsDiskFull
 	origin := lease.Origin{Boot: runs.GetBoot(), Sequence: runs.MakeFirstSync(n.id).Sequence, Runs: heartbeat.Runs}
 	switch _, admission := to.table.Admit(n.id, origin, to.readClock()); admission {
 	case lease.Admitted:

@@ -66,6 +66,8 @@ type backlog struct {
 	shard     *wire.Descriptor
 	byteCount int64
 	lastIndex uint64
+	// isAwaited is the result of isCommitSlow at the last response.
+	isAwaited bool
 	// expiresAt is set with the grant.
 	expiresAt time.Duration
 }
@@ -85,7 +87,9 @@ func (s *backlogScheduler) admitResponse(slot *slot, received envelope, conditio
 		return false
 	}
 	lastIndex, _ := slot.log.LastIndex()
-	return byteCount <= maxExemptBacklogBytes || s.requestGrant(backlog{response: received, shard: slot.replica.State().Shard, byteCount: byteCount, lastIndex: lastIndex}, now)
+	return byteCount <= maxExemptBacklogBytes || s.requestGrant(backlog{
+		response: received, shard: slot.replica.State().Shard, byteCount: byteCount, lastIndex: lastIndex, isAwaited: isCommitSlow(slot.replica, conditions.Peers),
+	}, now)
 }
 
 // measureBacklog returns the size of what response would make the replica in slot send.
@@ -200,13 +204,13 @@ func (s *backlogScheduler) extendGrants(ids []keyspace.ShardID, now time.Duratio
 	}
 }
 
-// hasWaiter reports whether a shard that matches waits for a grant.
+// hasWaiter reports whether a backlog that is awaited, or whose shard matches, waits for a grant.
 func (s *backlogScheduler) hasWaiter(matches func(*wire.Descriptor) bool) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, peer := range s.peers {
 		for _, waiting := range peer.waiting {
-			if matches(waiting.shard) {
+			if waiting.isAwaited || matches(waiting.shard) {
 				return true
 			}
 		}

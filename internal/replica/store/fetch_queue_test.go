@@ -30,3 +30,18 @@ func TestPacedFetchesStartOnceANeededBacklogWaitsForTheirGrants(t *testing.T) {
 		require.EqualValues(f, 1, runCount.Load())
 	})
 }
+
+func TestPacedFetchesStartOnceAShardWithSlowCommitsWaitsForTheirGrants(t *testing.T) {
+	runWithStore(t, func(f *storeFixture) {
+		fetches, backlogs, shard := f.store.fetches, &f.store.backlogs, &wire.Descriptor{}
+		requestGrant := func(id keyspace.ShardID, isAwaited bool) {
+			backlogs.requestGrant(backlog{response: envelope{node: 2, shard: id}, shard: shard, byteCount: backlogs.capacityBytes, isAwaited: isAwaited}, f.Read().Monotonic)
+		}
+		requestGrant(10, false)
+		fetches.isBusy, fetches.creditBytes, fetches.waiting = true, -1<<40, []queuedFetch{{shard: shard, run: func() {}}}
+		requestGrant(11, false)
+		require.Equal(f, 1, fetches.startDueFetches())
+		requestGrant(11, true)
+		require.Zero(f, fetches.startDueFetches())
+	})
+}
