@@ -67,3 +67,39 @@ func checkRevocationWaits(t *testing.T, role wire.TokenRole, tenant *wire.Tenant
 		}
 	}
 }
+
+// delayedCaller responds after its delay, unless the call is canceled.
+type delayedCaller time.Duration
+
+func (c delayedCaller) Call(ctx context.Context, _ string, _ *wire.Request) (*wire.Response, error) {
+	if !sleep(ctx, time.Duration(c), nil) {
+		return nil, ctx.Err()
+	}
+	return &wire.Response{}, nil
+}
+
+// A revocation ends the token's watches, which cancels the renewals of their holds.
+func TestCanceledControlChangeIsPendingOnlyUntilItsResponse(t *testing.T) {
+	const cancelDelay, timeout = 100 * time.Millisecond, 20 * time.Second
+	creation := &wire.ControlRequest{Operation: &wire.ControlRequest_CreateSnapshot{CreateSnapshot: &wire.CreateSnapshotRequest{}}}
+	for _, responseDelay := range []time.Duration{time.Second, 10 * time.Second, time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			f := startRevocationFixture(t, 3)
+			principal, err := f.nodes[1].authenticator.Load().Authenticate(t.Context(), nil, []string{"Bearer " + f.revokedSecret})
+			require.NoError(t, err)
+			ctx, cancel := context.WithCancel(WithPrincipal(t.Context(), principal))
+			time.AfterFunc(cancelDelay, cancel)
+			startedAt := time.Now()
+			request := &wire.Request{Operation: wire.Operation_OPERATION_CONTROL, Value: wire.Marshal(creation), TimeoutMs: uint32(timeout.Milliseconds())}
+			_, err = GuardedCaller{delayedCaller(responseDelay)}.Call(ctx, "", request)
+			require.ErrorIs(t, err, context.Canceled)
+			require.Equal(t, cancelDelay, time.Since(startedAt))
+
+			expected := min(responseDelay, timeout)
+			for len(f.revokeToken()) > 0 {
+				require.Less(t, time.Since(startedAt), expected+time.Second/2, "the node has not confirmed")
+			}
+			require.GreaterOrEqual(t, time.Since(startedAt), expected, "the node has confirmed early")
+		})
+	}
+}

@@ -48,10 +48,40 @@ func (c GuardedCaller) callWrite(ctx context.Context, principal *Principal, addr
 	if err := principal.beginWrites(1); err != nil {
 		return wire.ErrorResponse(err), nil
 	}
+	if request.Operation == wire.Operation_OPERATION_CONTROL {
+		return c.sendDetachedWrite(ctx, principal, address, request.CloneVT())
+	}
+	return c.sendWrite(ctx, principal, address, request)
+}
+
+// sendWrite ends an attempt that beginWrites has counted.
+func (c GuardedCaller) sendWrite(ctx context.Context, principal *Principal, address string, request *wire.Request) (*wire.Response, error) {
 	startedAt, timeout := time.Now(), getAttemptTimeout(request)
 	response, err := c.Caller.Call(ctx, address, request)
 	principal.writes.finish(response, startedAt, timeout)
 	return response, err
+}
+
+// sendDetachedWrite returns when ctx is done, but leaves the attempt waiting for its outcome, without which it is pending until its deadline.
+// A revocation itself cancels the renewals of its watches' holds. It cancels no write of a key, so those avoid the cost of a goroutine.
+func (c GuardedCaller) sendDetachedWrite(ctx context.Context, principal *Principal, address string, request *wire.Request) (*wire.Response, error) {
+	deadline := time.Now().Add(getAttemptTimeout(request))
+	detached, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	var response *wire.Response
+	var err error
+	finished := make(chan struct{})
+	go func() {
+		defer close(finished)
+		defer cancel()
+		response, err = c.sendWrite(detached, principal, address, request)
+	}()
+	select {
+	case <-finished:
+		return response, err
+	case <-ctx.Done():
+		time.AfterFunc(time.Until(deadline), cancel)
+		return nil, ctx.Err()
+	}
 }
 
 // CallAll implements router.MultiCaller. Gets change nothing, so it checks only their results.
