@@ -45,7 +45,7 @@ type Rebuild struct {
 	Logger      *slog.Logger
 	// RetiredIDs include the nodes that have left the address book. An outdated descriptor may still list them.
 	RetiredIDs []uint64
-	// ListActiveNodes, if not nil, also returns the nodes that have joined since Nodes was set.
+	// ListActiveNodes, if not nil, also returns the nodes that have joined since Nodes was set, and omits those that have left.
 	ListActiveNodes func() []*wire.Node
 
 	// poll and lagging are from the last Plan.
@@ -211,7 +211,8 @@ func newCatchUpError(member *wire.ReplicaProgress) error {
 	return wire.Errorf(wire.Code_CODE_UNAVAILABLE, "node %d is catching up with shard %d", member.NodeId, member.Shard.ShardId)
 }
 
-// fetchInventory starts again from the first page after each failure.
+// fetchInventory starts again from the first page after each failure, unless the node may have stopped permanently, as after its decommission.
+// The next attempt then decides whether it needs that node.
 func (r *Rebuild) fetchInventory(ctx context.Context, nodeID uint64) (*wire.ReplicaInventory, error) {
 	inventory, cursor := &wire.ReplicaInventory{}, &wire.ReplicaCursor{}
 	for cursor != nil {
@@ -221,13 +222,17 @@ func (r *Rebuild) fetchInventory(ctx context.Context, nodeID uint64) (*wire.Repl
 			inventory.Replicas, inventory.Excluded = append(inventory.Replicas, page.Replicas...), append(inventory.Excluded, page.Excluded...)
 			inventory.Floor, inventory.ShownPlan, cursor = max(inventory.Floor, page.Floor), page.ShownPlan, page.NextCursor
 			inventory.AttemptedPlan = page.AttemptedPlan
-		case r.Runtime.Sleep(ctx, retryInterval) == nil:
+		case r.isNodeActive(nodeID) && r.Runtime.Sleep(ctx, retryInterval) == nil:
 			inventory, cursor = &wire.ReplicaInventory{}, &wire.ReplicaCursor{}
 		default:
 			return nil, err
 		}
 	}
 	return inventory, nil
+}
+
+func (r *Rebuild) isNodeActive(nodeID uint64) bool {
+	return r.ListActiveNodes == nil || slices.ContainsFunc(r.ListActiveNodes(), func(node *wire.Node) bool { return node.Id == nodeID })
 }
 
 // sendStep makes one attempt, because a step may be outdated once it is refused.
