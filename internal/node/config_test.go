@@ -7,14 +7,18 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// checkConfig applies modify to the default flags and validates them. It opens no socket.
-func checkConfig(modify func(*Config)) (endpoints, error) {
-	config := Config{
+func makeDefaultConfig() Config {
+	return Config{
 		ListenAddress: DefaultListenAddress, Zone: DefaultZone, DataDirectory: "data", Memory: DefaultMemory,
 		MaxTokenTableAge: DefaultMaxTokenTableAge,
 		RepairDelay:      DefaultRepairDelay, MergeDelay: DefaultMergeDelay, SplitSize: DefaultSplitSize, SplitRate: DefaultSplitRate,
 		Retention: DefaultRetention, GCInterval: DefaultGCInterval, MaxClockSkew: DefaultMaxClockSkew, SlowThreshold: DefaultSlowThreshold,
 	}
+}
+
+// checkConfig applies modify to the default flags and validates them. It opens no socket.
+func checkConfig(modify func(*Config)) (endpoints, error) {
+	config := makeDefaultConfig()
 	modify(&config)
 	if err := config.validate(); err != nil {
 		return endpoints{}, err

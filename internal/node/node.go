@@ -64,6 +64,11 @@ type process struct {
 // Run runs a node until ctx is done or it is decommissioned, and then returns nil. It returns earlier, with an error, if config
 // is invalid or the node cannot continue safely (S6). It changes the process's garbage collector settings.
 func Run(ctx context.Context, config Config) error {
+	return runProcess(ctx, config, (*process).runNode)
+}
+
+// runProcess acquires the resources of a process for the duration of runNode.
+func runProcess(ctx context.Context, config Config, runNode func(*process, context.Context, listeners) error) error {
 	if err := config.validate(); err != nil {
 		return err
 	}
@@ -112,7 +117,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	p.diagnostics = newDiagnostics(&config, func() uint64 { return p.node.GetNodeID() })
 	p.shutdown.closing = make(chan struct{})
-	return p.runNode(ctx, listeners)
+	return runNode(p, ctx, listeners)
 }
 
 func (p *process) runNode(ctx context.Context, listeners listeners) error {

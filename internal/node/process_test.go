@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/client"
+	"github.com/driftproof/driftproof/internal/cluster/exitnotice"
 	"github.com/driftproof/driftproof/internal/tools/localcluster"
 	"github.com/driftproof/driftproof/internal/tools/localcluster/clustertest"
 )
@@ -24,7 +25,16 @@ const (
 	pollInterval = 50 * time.Millisecond
 )
 
-func TestMain(m *testing.M) { clustertest.Main(m) }
+func TestMain(m *testing.M) {
+	// A node that runs inside a test starts this executable as its observer.
+	if slices.Equal(os.Args[1:], []string{exitnotice.Command}) {
+		if err := exitnotice.Observe(os.Stdin); err != nil {
+			panic(err)
+		}
+		return
+	}
+	clustertest.Main(m)
+}
 
 // fixture is a cluster of real processes, and the keys that have been acknowledged.
 type fixture struct {

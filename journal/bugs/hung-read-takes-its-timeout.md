@@ -24,6 +24,7 @@ The tests are `TestLeaderWithAHungReadTransfersBesideSlowDisks` and `TestLeaderW
 **Measured,** with the first fix. In three real processes whose build blocked the leader's reads of files, a get through another node succeeded after 3.0 s. One through the hung node failed after 5.0 s, and with the abort of local calls succeeded after 2.9 s.
 
 **Tests.** `TestHungReadCountsAsAStall`, `TestSlowReadsAreNoStall` and `TestAbortEndsOnlyTheLocalCallsInProgress`. The first used to block a task of the pool without a read. It now blocks a file under a real get, and also checks the leaderships, the heartbeats and the recovery.
+`TestHungReadAbortsTheCallsOfANodeToItself` blocks the reads of a whole node. Without the node's call of `AbortLocalCalls`, its get takes the whole minute.
 
 **Cost.** A read of a file takes 16 ns more. On a contended host, `BenchmarkGetBeyondCache` took 17 to 22 µs in five runs before, and 18 to 29 in six afterwards. Its profiles show no cause, and each run builds other tables.
 A call of a node to itself needs an entry in a map, and took 0.6 to 1.1 µs instead of 0.5 to 0.9. Reads of the Raft log are not timed.
