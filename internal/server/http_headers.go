@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -11,6 +12,9 @@ import (
 	"net"
 	"net/http"
 	"sync/atomic"
+
+	"github.com/driftproof/driftproof/internal/server/apijson"
+	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // maxHeaderLines bounds the map that net/http builds before authentication, which takes 100 bytes for a line of 5.
@@ -21,6 +25,7 @@ func ServeHTTP(server *http.Server, listener net.Listener) error {
 	server.ConnState = func(accepted net.Conn, state http.ConnState) {
 		connection := accepted.(*headerLimitConnection)
 		connection.hasHeaders.Store(state == http.StateActive)
+		connection.hasResponse.Store(false)
 		connection.lineCount.Store(0)
 	}
 	return server.Serve(headerLimitListener{listener, server.ErrorLog})
@@ -44,7 +49,9 @@ type headerLimitConnection struct {
 	errorLog *log.Logger
 	// hasHeaders is set from the end of a request's headers until the end of its response.
 	hasHeaders atomic.Bool
-	lineCount  atomic.Int64
+	// hasResponse is set once the status line of the request has been written.
+	hasResponse atomic.Bool
+	lineCount   atomic.Int64
 }
 
 // Read checks only the lines of earlier reads, because the current one may include the start of a body.
@@ -58,6 +65,25 @@ func (c *headerLimitConnection) Read(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer)
 	c.lineCount.Add(int64(bytes.Count(buffer[:count], []byte{'\n'})))
 	return count, err
+}
+
+// Write replaces net/http's response to headers above maxHeaderBytes, which names no cause and reaches no handler.
+func (c *headerLimitConnection) Write(data []byte) (int, error) {
+	if c.hasResponse.Swap(true) || !bytes.HasPrefix(data, []byte("HTTP/1.1 431 ")) {
+		return c.Conn.Write(data)
+	}
+	body, err := json.Marshal(apijson.Error{Code: wire.Code_CODE_TOO_LARGE.Name(), Message: fmt.Sprintf(
+		"the URL and headers exceed %d bytes. A scan's cursor and page_token list the bounds of its shards: select fewer keys, "+
+			"or send them by gRPC, the Go client or the CLI. A watch also accepts the cursor", maxHeaderBytes)})
+	if err != nil {
+		return 0, err
+	}
+	response := http.Response{
+		StatusCode: http.StatusRequestHeaderFieldsTooLarge, ProtoMajor: 1, ProtoMinor: 1, Close: true,
+		Header: http.Header{"Content-Type": {"application/json"}}, ContentLength: int64(len(body)), Body: io.NopCloser(bytes.NewReader(body)),
+	}
+	setSecurityHeaders(response.Header)
+	return len(data), response.Write(c.Conn)
 }
 
 // CloseWrite lets net/http deliver a response before it closes a connection with unread data.

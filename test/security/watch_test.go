@@ -150,3 +150,15 @@ func TestRevocationEndsAWatchOfAllTenants(t *testing.T) {
 	require.Equal(t, unauthenticated, stream.SkipResolved().Code)
 	stream.RequireEnd()
 }
+
+func TestRefusedHoldNamesTheLimitOfATenantToken(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Config{NodeCount: 1})
+	f.createTenant("own")
+	credentials, _ := f.createToken(client.RoleReadOnly, "own")
+	code, body := f.sendHTTP(f.Nodes[0], credentials, "POST "+ownPath+`/watch {"hold": "134h24m1s"}`)
+	require.Equal(t, "invalid_argument", code)
+	require.Contains(t, body, "hold must be at most 134h24m0s")
+	stream := f.openWatch(credentials, ownPath+"/watch", `{"hold": "134h24m", "initial_scan": true}`)
+	require.Equal(t, "k", string(stream.SkipResolved().Key))
+}

@@ -24,10 +24,13 @@ const (
 	maxTokenSnapshotTTL = 7 * 24 * time.Hour
 )
 
-func validateSnapshotTTL(origin Origin, ttlMs int64) error {
-	limit, qualifier := maxSnapshotTTL, ""
+func validateSnapshotTTL(origin Origin, request *wire.CreateSnapshotRequest) error {
+	limit, qualifier, ttlMs := maxSnapshotTTL, "", request.TtlMs
 	if origin.IsTenantToken {
 		limit, qualifier = maxTokenSnapshotTTL, " for a tenant's token"
+	}
+	if request.IsWatchHold && ttlMs > limit.Milliseconds() {
+		return wire.InvalidArgumentf("hold must be at most %v%s: its snapshot lasts a quarter longer, and a snapshot's ttl is at most %v", limit/5*4, qualifier, limit)
 	}
 	if ttlMs <= 0 || ttlMs > limit.Milliseconds() {
 		return wire.InvalidArgumentf("snapshot ttl is %d ms; it must be from 1ms to %v%s", ttlMs, limit, qualifier)

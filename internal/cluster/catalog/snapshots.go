@@ -15,7 +15,7 @@ import (
 
 // CreateSnapshot keeps reads at one timestamp permitted until the TTL has elapsed (G1).
 func (c *Catalog) CreateSnapshot(ctx context.Context, origin Origin, request *wire.CreateSnapshotRequest) (*wire.Snapshot, error) {
-	if err := validateSnapshotTTL(origin, request.TtlMs); err != nil {
+	if err := validateSnapshotTTL(origin, request); err != nil {
 		return nil, err
 	}
 	// A failure here is reported only if the request is not a repeat of one that succeeded.
