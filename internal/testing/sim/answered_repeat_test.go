@@ -147,7 +147,9 @@ func TestRepeatFenceOutlastsSplitsMergesAndRestarts(t *testing.T) {
 		setQuota(client, tenant, kvclient.LimitChange{StoredBytes: new(uint64(0))})
 		c.WaitUntil("the results are gone", func() bool {
 			c.Sleep(time.Second)
-			return send(tenant, "x", startedAt).Code == wire.Code_CODE_STALE_ATTEMPT
+			// A repeat would leave a marker.
+			_, err := client.openTenant(tenant).Get(context.Background(), []byte("x"), kvclient.ReadOptions{At: kvclient.Explicit(hlc.Timestamp(results["x"]))})
+			return wire.CodeOf(err) == wire.Code_CODE_BELOW_WATERMARK
 		})
 
 		requireFence := func(key string) {
