@@ -12,8 +12,6 @@ import (
 	"github.com/driftproof/driftproof/internal/tools/localcluster"
 )
 
-const keyCountConcurrency = 16
-
 // sampleLiveKeys stores a new count in latest once each period, or as often as the faults allow, until ctx is done.
 func (c *cluster) sampleLiveKeys(ctx context.Context, period time.Duration, latest *atomic.Pointer[int64]) {
 	for ctx.Err() == nil {
@@ -26,6 +24,7 @@ func (c *cluster) sampleLiveKeys(ctx context.Context, period time.Duration, late
 }
 
 // countLiveKeys scans every tenant, each at its own timestamp. It repeats a failed scan until ctx is done.
+// All run at once, so that those of an unavailable shard delay no others.
 func (c *cluster) countLiveKeys(ctx context.Context) (int64, error) {
 	var tenants []client.TenantInfo
 	err := localcluster.PollUntilNil(ctx, func(ctx context.Context) (err error) {
@@ -37,7 +36,6 @@ func (c *cluster) countLiveKeys(ctx context.Context) (int64, error) {
 	}
 	var total atomic.Int64
 	var scans errgroup.Group
-	scans.SetLimit(keyCountConcurrency)
 	for _, info := range tenants {
 		scans.Go(func() error {
 			return localcluster.PollUntilNil(ctx, func(ctx context.Context) error {
