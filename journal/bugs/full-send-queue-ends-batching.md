@@ -12,8 +12,11 @@ Each sent batch also unblocked all waiting calls. The node received too few requ
 | 150,000 offered, with a goroutine each | 0; 14 | 0; 0 | 57,800; 50,800 |
 | 50,000 callers that retry at once | 17,400; 13,700 | 18,000; 18,700 | 20,700; 28,900 |
 
-The first load still has a median latency of 4 s, and a quarter to a third of its calls time out. That was not traced.
+With that, the first load still had a median latency of 4 s, and a quarter to a third of its calls timed out.
 
-**Test.** `TestSentBatchMakesRoomForManyOfTheOldestCalls`.
+**The strict order was a regression,** as an independent model found. With twice the puts that a link carries, each call got its space just before its deadline, and 2 of 720 possible puts succeeded, against 655 before.
+The newest call now goes first while the oldest has used half of its timeout, and 720 succeed. The table was not measured again.
+
+**Tests.** `TestSentBatchMakesRoomForManyOfTheOldestCalls` and `TestNewestCallGetsTheSpaceOnceTheOldestHasUsedHalfOfItsTimeout`.
 
 **Cost.** The queue may hold one more batch.

@@ -12,6 +12,8 @@ A read that was refused behind a standing queue was not marked as shed either, s
 | 4 MB | 140; 362 | 0; 0 | 533; 474 |
 | 1 MB | 2,536; 2,546 | 947; 1,324 | 2,724; 2,862 |
 
-**Test.** `TestGetBehindAWaitingReadCopiesItsValueOnlyOnce`.
+An independent model found that the reservation lacked the 10 bytes of an expiry, so 50 of 50 gets of a value with a TTL waited twice and were refused. It now has 64 more, and all succeed.
+
+**Tests.** `TestGetBehindAWaitingReadCopiesItsValueOnlyOnce` and `TestRepeatOfABoundedGetFitsItsReservation`.
 
 **Cost.** During a shortage, a large get is executed twice even if its memory has just become free. The gets that arrive before the first one waits still copy their values twice.

@@ -1,6 +1,7 @@
 package batchconn
 
 import (
+	"container/list"
 	"context"
 	"fmt"
 	"slices"
@@ -12,9 +13,6 @@ import (
 	"github.com/driftproof/driftproof/internal/rpc/framing"
 	"github.com/driftproof/driftproof/internal/wire"
 )
-
-// maxQueuedBatches bounds the unsent batches. Further calls wait.
-const maxQueuedBatches = 32
 
 var errQueueFull = fmt.Errorf("%w: the send queue stayed full until the timeout", router.ErrNotSent)
 
@@ -68,9 +66,8 @@ type connection struct {
 	waitingCount int
 	queue        []*encodedBatch
 	coalescing   coalescing
-	// queueSpace has capacity 1, and unblocks one of the calls that wait for the queue to shrink. That one unblocks the next.
-	// Unblocking all of them for each batch would keep the mutex from the reader and the writer.
-	queueSpace chan struct{}
+	// spaceWaiters has a *spaceWaiter for each call that waits for the queue to shrink, oldest first.
+	spaceWaiters list.List
 	// sentID <= lastID. A request with an ID above sentID is still in queue. ID 0 is a ping that is not timed.
 	lastID, sentID uint64
 	tick           uint64
@@ -89,7 +86,7 @@ type connection struct {
 }
 
 func newConnection(address string, config Config) *connection {
-	c := &connection{address: address, config: config, calls: map[uint64]*call{}, watchdogSignal: make(chan struct{}, 1), queueSpace: make(chan struct{}, 1)}
+	c := &connection{address: address, config: config, calls: map[uint64]*call{}, watchdogSignal: make(chan struct{}, 1)}
 	c.callPool.New = func() any { return &call{result: make(chan callResult, 1)} }
 	if config.Dialer.Connect == nil {
 		c.config.Dialer.Connect = dialWithoutLinger
@@ -165,37 +162,6 @@ func (c *connection) enqueueCall(ctx context.Context, request *wire.Request, pen
 		c.sendDueBatch()
 	}
 	return nil, nil
-}
-
-// isQueueFull lets the last batch fill by half, or each batch of a full queue would have only one request. It requires c.mutex.
-func (c *connection) isQueueFull() bool {
-	return len(c.queue) > maxQueuedBatches || (len(c.queue) == maxQueuedBatches && len(c.queue[maxQueuedBatches-1].data) >= maxBatchBytes/2)
-}
-
-// awaitQueueSpace requires c.mutex and releases it while waiting. It returns what is left of timeout.
-func (c *connection) awaitQueueSpace(ctx context.Context, timeout time.Duration) (time.Duration, error) {
-	deadline := time.Now().Add(timeout)
-	ctx, cancel := context.WithDeadline(ctx, deadline)
-	defer cancel()
-	for c.isQueueFull() && ctx.Err() == nil {
-		c.mutex.Unlock()
-		select {
-		case <-c.queueSpace:
-		case <-ctx.Done():
-		}
-		c.mutex.Lock()
-	}
-	if ctx.Err() != nil {
-		return 0, errQueueFull
-	}
-	return max(time.Until(deadline), 0), nil
-}
-
-// releaseQueueSpace requires c.mutex.
-func (c *connection) releaseQueueSpace() {
-	if !c.isQueueFull() {
-		notify(c.queueSpace)
-	}
 }
 
 // appendRequest encodes request into the queue and returns its size. It requires c.mutex.

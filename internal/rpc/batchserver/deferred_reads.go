@@ -9,6 +9,9 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
+// omittedFieldBytes covers the fields that accompany only a value, such as its expiry.
+const omittedFieldBytes = 64
+
 // findRead returns nil unless the request with id may be repeated.
 func (b *activeBatch) findRead(id uint64) *wire.Request {
 	if index := slices.IndexFunc(b.reads, func(request *wire.Request) bool { return request.Id == id }); index >= 0 {

@@ -62,7 +62,7 @@ func (s *serverStream) enqueueResponse(batch *activeBatch, response *wire.Respon
 	if omittedBytes := response.OmittedValueBytes; omittedBytes > 0 && !s.isClosed {
 		if read := batch.findRead(response.Id); read != nil && omittedBytes <= cmp.Or(read.MaxValueBytes, omittedBytes) { // The limit was that of boundGet.
 			memory.Release()
-			return !s.deferRead(batch, read, int64(queued.cost)+int64(omittedBytes))
+			return !s.deferRead(batch, read, int64(queued.cost)+int64(omittedBytes)+omittedFieldBytes)
 		}
 	}
 	if s.isClosed || s.outbox.tryAddExpress(queued) {

@@ -359,3 +359,34 @@ func TestGetBehindAWaitingReadCopiesItsValueOnlyOnce(t *testing.T) {
 	gets.Wait()
 	require.EqualValues(t, getCount+1, copyCount.Load(), "only the first get precedes the shortage")
 }
+
+// The bounded response has no expiry, and no further memory is free when the value arrives.
+func TestRepeatOfABoundedGetFitsItsReservation(t *testing.T) {
+	account := newSmallAccount()
+	repeats := make(chan func(), 2)
+	pool, address := startPool(t, NewHandler(func(requests []*wire.Request, respond func(*wire.Response)) {
+		switch request := requests[0]; {
+		case string(request.Key) == "first":
+			respond(&wire.Response{Id: request.Id, Value: make([]byte, largeValueBytes)})
+		case request.MaxValueBytes != 0:
+			respond(&wire.Response{Id: request.Id, OmittedValueBytes: largeValueBytes})
+		default:
+			repeats <- func() { respond(&wire.Response{Id: request.Id, Value: make([]byte, largeValueBytes), ExpiresAt: 1}) }
+		}
+	}, account, nil))
+	release := admissiontest.FillQueue(t, account.Streams)
+	responses := make(chan *wire.Response, 2)
+	for index, key := range []string{"first", "expiring"} {
+		go func() {
+			response, _ := pool.Call(t.Context(), address, &wire.Request{Operation: wire.Operation_OPERATION_GET, TenantId: 7, Key: []byte(key), TimeoutMs: 10_000})
+			responses <- response
+		}()
+		require.Eventually(t, func() bool { return account.GetWaitCount() > uint64(index) }, time.Minute, time.Millisecond)
+	}
+	release()
+	require.Len(t, (<-responses).GetValue(), largeValueBytes)
+	respond := <-repeats
+	admissiontest.FillQueue(t, account.Streams)
+	respond()
+	require.EqualValues(t, 1, (<-responses).GetExpiresAt())
+}
