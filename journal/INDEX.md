@@ -242,6 +242,7 @@
 - [The catch-up after a disk stall exceeded `--memory`](bugs/catch-up-memory.md)
 - [A command with `--cert-dir` did not follow a replacement of the CA](bugs/cert-directory-not-reloaded.md)
 - [A session's second change of a setting was refused as late](bugs/change-returns-an-early-timestamp.md)
+- [A short chaos run counted no keys](bugs/chaos-counts-no-keys.md)
 - [`chaos` passed without having injected a fault](bugs/chaos-passes-without-faults.md)
 - [A lease did not expire while transactions checked it](bugs/checked-key-never-expires.md)
 - [A tenant's token could claim the role `read-all`](bugs/claimed-token-role.md)
@@ -333,6 +334,7 @@
 - [A lagging follower's history differed from the leader's](bugs/follower-history-differs.md)
 - [A test of follower reads raced with the catalog's confirmation](bugs/follower-test-paused-the-catalog.md)
 - [A token blocked the large puts of another tenant](bugs/foreign-token-holds-a-share.md)
+- [A forked Python child hung if a thread of its parent was in a TLS handshake](bugs/forked-child-hangs-in-handshake.md)
 - [One tenant's forwarded batches made another's puts time out](bugs/forwarded-batch-blocks-other-tenants.md)
 - [One tenant's forwarded gets made healthy nodes refuse all tokens](bugs/forwarded-gets-delay-node-calls.md)
 - [A full disk kept a tenth of its values as garbage](bugs/full-disk-keeps-garbage.md)
@@ -340,6 +342,7 @@
 - [A full follower that could not be removed stayed full](bugs/full-follower-that-cannot-be-removed.md)
 - [A node that was down with a full disk never freed its space](bugs/full-node-refuses-snapshots.md)
 - [Before `cluster upgrade`, a full node kept its deleted data](bugs/full-node-stays-full-before-upgrade.md)
+- [A full send queue ended the batching, and every call timed out](bugs/full-send-queue-ends-batching.md)
 - [A full tenant could write after a split, a merge or a restart](bugs/full-tenant-writes-after-a-split.md)
 - [A full voter and the loss of the leader stop reads](bugs/full-voter-and-lost-leader-stop-reads.md)
 - [One tenant's reads at a future time delayed another tenant](bugs/future-reads-delay-other-tenants.md)
@@ -365,6 +368,7 @@
 - [A node with a hung disk was never replaced](bugs/hung-disk-not-replaced.md)
 - [A hung read took its whole timeout](bugs/hung-read-takes-its-timeout.md)
 - [Idle health watches used up the memory for small calls](bugs/idle-health-watches.md)
+- [The log of an idle node used the last free space](bugs/idle-log-exhausts-disk.md)
 - [A rollback to disks from before an upgrade issued IDs again](bugs/ids-after-repeated-upgrade.md)
 - [`null` fields and an `Idempotency-Key` were ignored](bugs/ignored-input.md)
 - [An import failed beside a busy key](bugs/import-fails-beside-a-busy-key.md)
@@ -384,6 +388,7 @@
 - [The certificate alert missed an issuer's expiry](bugs/issuer-expiry.md)
 - [A key group could exceed its size limit](bugs/key-group-overshoot.md)
 - [A directory above 64 MiB locked out every Go client](bugs/large-directory.md)
+- [Thousands of concurrent large gets got no result](bugs/large-gets-collapse.md)
 - [Large puts blocked all requests between two nodes](bugs/large-request-stream.md)
 - [A shard sent a large value to each watch many times](bugs/large-value-polled-repeatedly.md)
 - [Large values make a shard split down to one key each](bugs/large-values-split-shards.md)
@@ -403,6 +408,7 @@
 - [A node that caught up lost hundreds of leaderships at once](bugs/leaderships-lost-in-catch-up.md)
 - [A learner kept a lost voter in its shard](bugs/learner-delayed-repair.md)
 - [A learner's snapshot kept a restarted node from becoming ready](bugs/learner-snapshot-delays-readiness.md)
+- [The refusals of a long hold and of a long cursor named no cause](bugs/limits-without-a-named-cause.md)
 - [A node deleted a snapshot that a caller had listed](bugs/listed-snapshot-is-deleted.md)
 - [A running node was declared lost](bugs/live-node-declared-lost.md)
 - [The nodes of a local cluster inherited another cluster's certificates](bugs/local-cluster-inherits-certificates.md)
@@ -480,6 +486,7 @@
 - [Transactions with read ranges stalled their shard](bugs/range-locks-are-compared-in-pairs.md)
 - [One tenant above its rate limit failed every backup](bugs/rate-limit-fails-bulk-commands.md)
 - [Each node admits a whole rate limit when load starts (open)](bugs/rate-limit-overshoot.md)
+- [One tenant's rate limit kept a Python or Node.js client on a silent node](bugs/rate-limit-returns-client-to-silent-node.md)
 - [A current read of one shard showed a transaction, and omitted an earlier put](bugs/read-of-one-shard-is-not-strict.md)
 - [`/readyz` succeeded after 10 s on a node that had met no leader](bugs/ready-without-leader.md)
 - [`/readyz` succeeded before a node had the shards that split off while it was down](bugs/ready-without-split-half.md)
@@ -493,6 +500,7 @@
 - [A rebuild took healthy shards for lost while their replicas moved](bugs/rebuild-of-moving-shards.md)
 - [A rebuild replaced a shard whose second live member awaited a snapshot](bugs/rebuild-omits-catching-up-member.md)
 - [The rebuild plan printed "writes after 1970-01-01"](bugs/rebuild-plan-prints-1970.md)
+- [A rebuild waited for a node that had completed its decommission](bugs/rebuild-waits-for-a-decommissioned-node.md)
 - [A reconnection released the hold of earlier cursors](bugs/reconnection-releases-hold.md)
 - [A redirected atomic batch was refused by its own charge](bugs/redirected-batch-charged.md)
 - [Reflection had no memory limit](bugs/reflection-memory.md)
@@ -526,18 +534,22 @@
 - [A restarted node did not pass on a revocation](bugs/restarted-node-withholds-revocation.md)
 - [Restarts from one cursor exhausted a tenant's snapshots](bugs/restarts-exhaust-hold-snapshots.md)
 - [Restarts renewed a cut-off group's token table](bugs/restarts-renew-token-table.md)
+- [Rare read errors or a slow link failed a restore from a URL](bugs/restore-discards-its-reads.md)
 - [A restore lowered a retention that the operator had raised meanwhile](bugs/restore-overwrites-operator-settings.md)
 - [The plan of a restore grew with the backup](bugs/restore-plan-exceeds-memory.md)
 - [A restore published an empty tenant after a rebuild](bugs/restore-published-after-rebuild.md)
+- [An interrupted restore refused the repeat with its own timestamp](bugs/restore-refuses-its-own-timestamp.md)
 - [A test expected a restore to omit a tenant whose deletion had begun](bugs/restore-test-omits-a-deleting-tenant.md)
 - [Some restores dropped unexpired keys, and others wrote expired ones](bugs/restores-misjudge-expiries.md)
 - [A resumed `export-all` hid a rollback](bugs/resumed-export-hides-rollback.md)
+- [A resumed restore denied the tenant that it had created](bugs/resumed-restore-denies-its-tenant.md)
 - [A resumed restore undid the operator's settings](bugs/resumed-restore-resets-settings.md)
 - [A resumed rollback skipped its check for a simultaneous one](bugs/resumed-rollback-skips-its-check.md)
 - [A decommissioned node received the only replica of a shard](bugs/retired-node-received-replicas.md)
 - [Retry records passed both byte quotas](bugs/retry-records-bypass-byte-quotas.md)
 - [A returning zone connected to every node at once](bugs/returning-zone-connects-to-every-node.md)
 - [The backlog of a returning zone stalled the puts of the other zones](bugs/returning-zone-stalls-puts.md)
+- [A revocation waited for a request that it had canceled itself](bugs/revocation-cancels-a-renewal.md)
 - [A revocation is unconfirmed just after a node's restart](bugs/revocation-misses-a-restarted-node.md)
 - [A revoked token's control reads in progress were answered](bugs/revoked-control-read.md)
 - [Clients with a revoked token kept all other callers out](bugs/revoked-fleet-blocks-handshakes.md)
@@ -549,10 +561,12 @@
 - [After a rollback to before the second node joined, new writes were lost](bugs/rollback-before-growth-loses-later-writes.md)
 - [A rollback deleted keys that clients wrote while it ran](bugs/rollback-deletes-concurrent-writes.md)
 - [A rollback beside a continuous backup exceeds `--memory 256MiB` (open)](bugs/rollback-exceeds-memory.md)
+- [A rollback's fence stopped a shard on a full disk](bugs/rollback-fence-stops-a-full-shard.md)
 - [`--in-place` refused the backup that the cluster had been restored from](bugs/rollback-refuses-source-backup.md)
 - [Two rollbacks with the same start timestamp left a mixture of their backups](bugs/rollbacks-with-one-start-mix.md)
 - [A rolled-back approver aborts a recorded declaration](bugs/rolled-back-approver-aborts-a-declaration.md)
 - [A rolled-back node of two served beside a peer that had seen its later state](bugs/rolled-back-node-of-two-serves.md)
+- [A token's rotation failed the writes of a Python or Node.js batch](bugs/rotation-fails-write-batch.md)
 - [The router's estimate of the time was missing, or ran ahead](bugs/router-time-estimate.md)
 - [A scan with `since` does not detect a rollback](bugs/scan-since-after-rollback.md)
 - [One tenant's scans, or a check of the replicas, failed all other scans and every revocation](bugs/scans-starve-other-tenants.md)
@@ -561,6 +575,7 @@
 - [The status counted a serving shard as unavailable](bugs/serving-shard-counts-as-unavailable.md)
 - [A restart removed the guard of a rebuild's plan](bugs/shown-plan-is-forgotten.md)
 - [A shrinking Raft snapshot exhausted the disk, and the node could not start again](bugs/shrinking-snapshot-exhausts-disk.md)
+- [One silent node failed the start of a Python or Node.js watch](bugs/silent-node-fails-watch-start.md)
 - [A history did not say that cleanup had shortened it](bugs/silently-shortened-history.md)
 - [A tenant's large values counted for its neighbours](bugs/size-of-large-values.md)
 - [A voter without its replica blocked `declare-lost`](bugs/skipped-split-blocks-declaration.md)
@@ -633,6 +648,7 @@
 - [The systemd unit forbade `file://` backups](bugs/systemd-unit-forbids-file-backups.md)
 - [One tenant took all control tasks](bugs/tenant-control-tasks.md)
 - [One `create_tenant` call created two tenants](bugs/tenant-creation-applies-twice.md)
+- [The timestamp of `tenant_deleted` was below acknowledged writes](bugs/tenant-deleted-precedes-writes.md)
 - [One tenant could fill a node's relays and directory requests](bugs/tenant-fills-relays.md)
 - [One tenant's handshakes kept peers and other tenants out](bugs/tenant-handshakes-block-peers.md)
 - [One tenant could hold all memory for large requests](bugs/tenant-holds-large-memory.md)
@@ -684,6 +700,7 @@
 - [`verify` accepted catalog timestamps that were far ahead](bugs/verify-ignores-catalog-timestamps.md)
 - [`--verify-only` skipped the objects beyond the window of all keys](bugs/verify-skips-partial-manifests.md)
 - [Two volumes that return at once hide the replicas of a shard (open)](bugs/volumes-hide-replicas.md)
+- [Waiting calls took all of a caller's concurrency](bugs/waiting-calls-exhaust-their-callers.md)
 - [One tenant's waiting gRPC puts used up the small share](bugs/waiting-puts-use-up-the-small-share.md)
 - [A revoked token read and wrote through requests that waited](bugs/waiting-request-outlives-token.md)
 - [Watches stalled under a rate limit, lost a hold, ignored a restore and blocked writes](bugs/watch-first-users.md)
