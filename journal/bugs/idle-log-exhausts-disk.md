@@ -31,9 +31,10 @@ So a running node deletes a second ballast once less than its size is free. At 5
 | Another program takes both the free space and the first ballast, except for 15 MiB, and an operator creates snapshots | | 50 tables after 25,027 snapshots. Then 2 tables and 37 MiB free, without a failed request |
 
 **The first smaller log dropped the entries of an absent peer.** An independent model showed that a peer which was as full, and so could take no Raft snapshot, stayed behind, and that one more restart stopped the catalog in 5 of 5 runs.
-While a peer is down or catching up, a smaller log now copies all entries forward, as long as they take at most a quarter of a segment. Admitting small snapshots below their floor was not built: it helps only the catalog, and their installation needs compactions.
+The first remedy copied all entries forward while a peer was away, if they took at most a quarter of the dropped segments. Another independent model showed that this was worse: with 240 MiB of log and an abrupt fill, the copy took the last space, and both running nodes exited. And 6 MB of earlier puts made it drop the one missed entry.
+A smaller log now always keeps each group's newest entries, in equal shares of a quarter of one small segment, and knows nothing of the peers. Admitting small snapshots below their floor was not built: it helps only the catalog, and their installation needs compactions.
 
-**Tests.** `TestSmallerLogKeepsTheEntriesOfAnAbsentPeer`, `TestIdleLogFitsBelowTheLastFloor`, `TestRunningNodeReleasesOnlyItsOwnBallast`, `TestNodeReleasesItsLastBallastBeforeAWriteStall`. The log's model test now changes the divisor between crashes.
+**Tests.** `TestSmallerLogKeepsTheEntriesOfAnAbsentPeer`, `TestSmallerLogKeepsABoundedNumberOfEachGroupsNewestEntries`, `TestIdleLogFitsBelowTheLastFloor`, `TestRunningNodeReleasesOnlyItsOwnBallast`, `TestNodeReleasesItsLastBallastBeforeAWriteStall`. The log's model test now changes the divisor between crashes.
 
 **Cost.** Up to 32 MiB more of each volume. With under 48 MiB free, a node keeps as little as 256 KiB of entries for a peer, which otherwise needs a Raft snapshot.
 A program that writes slowly can take both ballasts, and the node then starts only after space has been freed. A sync has one more comparison.

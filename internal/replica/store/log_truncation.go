@@ -59,13 +59,9 @@ type logTruncator struct {
 // observePeers keeps the log for a peer that is down or has just started, on followers too, since any of them may lead when it returns.
 // The leaders hold what it needs once they have found its last entry.
 func (t *logTruncator) observePeers(peers *lease.View, now time.Duration) {
-	retention := t.retention
-	if t.space.GetUsage().GetSegmentDivisor() > 1 { // Such a log keeps only what takes no further segment.
-		retention = math.MaxInt64
-	}
-	if retention > 0 && slices.ContainsFunc(t.registry.getPeerNodes(), func(node keyspace.NodeID) bool {
+	if t.retention > 0 && slices.ContainsFunc(t.registry.getPeerNodes(), func(node keyspace.NodeID) bool {
 		peer := peers.GetPeer(node)
-		return (!peer.IsAlive() && now-peer.HeartbeatAt < retention) || (peer.IsCatchingUp && now-peer.AdmittedAt < retention)
+		return (!peer.IsAlive() && now-peer.HeartbeatAt < t.retention) || (peer.IsCatchingUp && now-peer.AdmittedAt < t.retention)
 	}) {
 		t.awaitedUntil = now + probeTimeout
 	}
@@ -110,22 +106,14 @@ func (t *logTruncator) truncateIfDue() error {
 	case waitsForFollowers:
 		keepBytes = min(max(t.dataBytes.Load()/keepDivisor, t.keepBytes), keepBytes)
 	}
-	var err error
-	isBlocked := true
-	// A peer that is as full can take no snapshot, so a smaller log copies its entries forward while they are few.
-	if divisor > 1 && t.awaitsPeer.Load() {
-		isBlocked, err = t.log.Truncate(func(raftlog.GroupID) uint64 { return 0 }, keepBytes)
-	}
-	if err == nil && isBlocked {
-		isBlocked, err = t.log.Truncate(func(group raftlog.GroupID) uint64 {
-			// safeguard: S5-truncation-limit
-			limit := (*durableIndexes)[group.Shard]
-			if replica := t.registry.get(group.Shard); replica != nil && waitsForFollowers {
-				limit = min(limit, t.getRetainIndex(replica))
-			}
-			return limit
-		}, keepBytes)
-	}
+	isBlocked, err := t.log.Truncate(func(group raftlog.GroupID) uint64 {
+		// safeguard: S5-truncation-limit
+		limit := (*durableIndexes)[group.Shard]
+		if replica := t.registry.get(group.Shard); replica != nil && waitsForFollowers {
+			limit = min(limit, t.getRetainIndex(replica))
+		}
+		return limit
+	}, keepBytes)
 	if err == nil && isBlocked {
 		t.blockedCount.Add(1)
 	} else {

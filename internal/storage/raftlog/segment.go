@@ -104,7 +104,7 @@ func (s *segment) readPayload(start, end position) ([]byte, error) {
 }
 
 // SetSegmentDivisor divides Options.SegmentBytes by divisor, for the active segment too. It must not overlap Sync.
-// While divisor > 1, Truncate ignores keepBytes and keeps one closed segment, so the log shrinks to three small files.
+// While divisor > 1, Truncate ignores keepBytes and keeps one closed segment, so the log shrinks to three small files. See retainNewestEntries.
 func (l *Log) SetSegmentDivisor(divisor int64) {
 	l.segmentBytes = roundUp(l.maxSegmentBytes/divisor, blockBytes)
 }

@@ -9,8 +9,7 @@ import (
 )
 
 // relocationRatio is how many bytes Truncate must reclaim for each byte of entries that it copies.
-// With smaller segments the disk is full, so it uses minRelocationRatio, and ignores the cost of reads.
-const relocationRatio, minRelocationRatio = 16, 4
+const relocationRatio = 16
 
 // checkpoint is one group's part in a Truncate.
 type checkpoint struct {
@@ -36,19 +35,19 @@ func (l *Log) Truncate(limit func(GroupID) uint64, keepBytes int64) (blocked boo
 		return false, nil
 	}
 	var checkpoints []checkpoint
-	costs, ratio, readBytes := make([]int64, len(l.segments)), int64(relocationRatio), int64(blockBytes)
-	if l.segmentBytes < l.maxSegmentBytes {
-		ratio, readBytes = minRelocationRatio, 0
-	}
+	costs := make([]int64, len(l.segments))
 	for _, id := range l.ListGroups() {
 		if group := l.findGroup(id); group != nil {
 			next := checkpoint{group: group, limit: limit(id)}
-			next.addCosts(l.segments, costs, readBytes)
+			next.addCosts(l.segments, costs)
 			checkpoints = append(checkpoints, next)
 		}
 	}
-	dropCount := chooseDropCount(l.segments[:excessCount], costs, ratio)
+	dropCount := chooseDropCount(l.segments[:excessCount], costs)
 	if dropCount > 0 {
+		if l.segmentBytes < l.maxSegmentBytes {
+			retainNewestEntries(checkpoints, l.segmentBytes/retainedShareDivisor)
+		}
 		if err := l.truncateSegments(dropCount, checkpoints); err != nil {
 			return false, l.recordError(err)
 		}
@@ -70,11 +69,11 @@ func (l *Log) countExcessSegments(keepBytes int64) int {
 
 // chooseDropCount returns the length of the prefix of segments that gains most
 // after the cost of copying. An entry that stays needed, as in a shard without a
-// quorum, therefore holds back a bounded amount: ratio times its size.
-func chooseDropCount(segments []*segment, costs []int64, ratio int64) (dropCount int) {
+// quorum, therefore holds back a bounded amount: relocationRatio times its size.
+func chooseDropCount(segments []*segment, costs []int64) (dropCount int) {
 	var gain, bestGain int64
 	for index, candidate := range segments {
-		if gain += candidate.fileBytes - ratio*costs[index]; gain >= bestGain {
+		if gain += candidate.fileBytes - relocationRatio*costs[index]; gain >= bestGain {
 			dropCount, bestGain = index+1, gain
 		}
 	}
@@ -104,7 +103,7 @@ func (l *Log) truncateSegments(dropCount int, checkpoints []checkpoint) error {
 // addCosts adds each needed entry's size to the cost of the oldest segment whose
 // removal would copy it. A checkpoint copies a prefix of the group's log, so
 // that is the oldest segment that holds this entry or a later one.
-func (c *checkpoint) addCosts(segments []*segment, costs []int64, readBytes int64) {
+func (c *checkpoint) addCosts(segments []*segment, costs []int64) {
 	g := c.group
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
@@ -115,7 +114,7 @@ func (c *checkpoint) addCosts(segments []*segment, costs []int64, readBytes int6
 			oldest--
 		}
 		if index < firstCached {
-			costs[oldest] += max(needed.size, readBytes) // It may cost a disk read.
+			costs[oldest] += max(needed.size, blockBytes) // It may cost a disk read.
 		} else {
 			costs[oldest] += needed.size
 		}

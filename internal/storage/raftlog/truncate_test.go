@@ -82,6 +82,23 @@ func TestUncommittedEntryDoesNotGrowTheLogWithoutBound(t *testing.T) {
 	requireContents(t, needed, log.OpenGroup(secondGroup))
 }
 
+func TestSmallerLogKeepsABoundedNumberOfEachGroupsNewestEntries(t *testing.T) {
+	const entryBytes = 100
+	log := openLog(t, vfs.NewMem())
+	idle, busy := log.OpenGroup(secondGroup), log.OpenGroup(firstGroup)
+	missed := syncEntries(t, idle, 2, entryBytes)
+	syncEntries(t, busy, 400, entryBytes)
+	log.SetSegmentDivisor(2)
+	for range 3 {
+		syncEntries(t, busy, 10, entryBytes)
+		require.False(t, truncateLog(t, log, allowAll, 0))
+		requireContents(t, missed, idle)
+		firstIndex, _ := busy.FirstIndex()
+		lastIndex, _ := busy.LastIndex()
+		require.InEpsilon(t, testSegmentBytes/2/retainedShareDivisor, (lastIndex-firstIndex+3)*entryBytes, 0.2)
+	}
+}
+
 func TestSparesAreReusedAndThenDeleted(t *testing.T) {
 	directorySyncCount := 0
 	log := openLog(t, observeOperations(func(kind errorfs.OpKind) {
