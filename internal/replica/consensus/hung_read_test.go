@@ -14,7 +14,7 @@ func (n *testNode) setHungRead() {
 }
 
 func TestLeaderWithAHungReadTransfersBesideSlowDisks(t *testing.T) {
-	keepsLeadership := func(isDiskSlow bool) bool {
+	keepsLeadership := func(isDiskSlow, isReported bool) bool {
 		c := &testCluster{t: t}
 		c.performAction("create")
 		c.performAction("run")
@@ -27,11 +27,13 @@ func TestLeaderWithAHungReadTransfersBesideSlowDisks(t *testing.T) {
 		}
 		c.performAction("run")
 		hung.setHungRead()
+		hung.conditions.HasHungRead = isReported
 		c.performAction("run")
 		return hung.member.leader != nil
 	}
-	require.False(t, keepsLeadership(false))
-	require.False(t, keepsLeadership(true), "the node with the hung read still leads")
+	require.False(t, keepsLeadership(false, false), "the node still leads at cluster version 4, which has no HasHungRead")
+	require.False(t, keepsLeadership(false, true))
+	require.False(t, keepsLeadership(true, true), "the node with the hung read still leads")
 }
 
 func TestLeaderWithAHungReadTransfersOnlyToANodeWithoutOne(t *testing.T) {

@@ -321,6 +321,7 @@ func TestLargeReadThatCannotWaitForMemoryIsShed(t *testing.T) {
 	response, err := pool.Call(t.Context(), address, &wire.Request{Operation: wire.Operation_OPERATION_GET, TenantId: 7, Key: []byte("key"), TimeoutMs: 60_000})
 	require.NoError(t, err)
 	require.True(t, response.IsShed && response.IsLargeRead, response)
+	require.Zero(t, account.GetWaitCount(), "the read was shed only after it had waited")
 }
 
 func TestGetBehindAWaitingReadCopiesItsValueOnlyOnce(t *testing.T) {
