@@ -18,7 +18,7 @@ None of the fixes' regressions lost a write or gave a wrong read. Most came from
 The reviewer of the changed tests found three more bugs in the simulator, of which one is open.
 
 **Not tried.** A real cgroup limit, hung reads of the Raft log, `rebuild` during a delegated copy, a partition across a checkpoint of the tokens, and power loss beside the released build.
-**Not isolated.** An idle node with 8 MiB free exited after 3 minutes, as its log grew by about 40 KiB/s ([since fixed](../bugs/idle-log-exhausts-disk.md)). Gets of 1 to 4 MB from 2,000 callers collapsed erratically, which was [fixed later](../bugs/large-gets-collapse.md). A tenant's `usage` failed for two minutes while its own load saturated the cluster, which [did not repeat](../measurements/cost-of-the-fixes-of-version-5.md#the-overload-after-its-fix).
+**Not isolated then.** An idle node with 8 MiB free exited after 3 minutes, as its log grew by about 40 KiB/s ([since fixed](../bugs/idle-log-exhausts-disk.md)). Gets of 1 to 4 MB from 2,000 callers collapsed erratically, which was [fixed later](../bugs/large-gets-collapse.md). A tenant's `usage` failed for two minutes while its own load saturated the cluster, which [did not repeat](../measurements/cost-of-the-fixes-of-version-5.md#the-overload-after-its-fix).
 
 ## Changed tests
 

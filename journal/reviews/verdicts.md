@@ -13,6 +13,7 @@ A *marked* test is [expected to fail](../../docs/testing.md#known-issues). The [
 | A failed import's late write overwrites later writes | [Fixed](../bugs/failed-import-overwrites-later-writes.md) | `TestImportReplacesEarlierWritesButNoLaterOne`. Any other write with an unknown outcome may still apply later, as that code states |
 | Two declarations of lost nodes together remove a majority | [Fixed](../bugs/interrupted-declaration-returns.md) | `TestInterruptedDeclarationHasNoLateEffect`, `TestPartialApprovalDoesNotOutlastASecondDeclaration` |
 | A pending declaration retires a node that has returned | [Fixed](../bugs/pending-declaration-retires-a-returned-node.md) | `TestRestartedApproverRetiresNoReturnedNode`, `TestLateApprovalRetiresNoReturnedNode` |
+| A copy of an approver's disk from between its reservation and its approval aborts a recorded declaration | [Open, with no fix found](../bugs/unverified-approver-keeps-a-declaration-pending.md) | Marked: `TestApproverRolledBackToItsReservationAbortsNoRecordedDeclaration`. That disk equals the one of a node that crashed then, whose answer must abort the declaration, and the only witness is cut off |
 | After a restart of five nodes, a rebuild may lose more than its shown plan | [Fixed](../bugs/shown-plan-is-forgotten.md) | `TestShownPlanSurvivesARestartOfAllNodes` |
 | Nothing syncs the ancestors of a data directory | Fixed | `TestOpenSyncsExistingAncestors`. The unreadable parent of a backup's directory cannot be opened, and so cannot be synced |
 | A late request moves a replica to a retired node | Not a bug | The node can become a voter, but its exit is then the failure of one of three: `TestLateAdditionOfARetiredNodeLosesNoWrite`. By reading, an unreplicated cluster's leader and controller are one process, which the node cannot reach separately |
@@ -99,4 +100,3 @@ These were neither reproduced nor refuted, and have no marked test.
 | Puts of 6.5 KiB paused for 2 s after 1 GiB of log | Eight later runs did not repeat it |
 | A million keys that expire at once stalled other tenants for 1 s | It ended, in one run, with the limit of 5,000 expiries a second. Its cause is unknown |
 | A node's start displaces another briefly if its first registration arrives during the commit of a repeated join | By reading only |
-| A copy of an approver's disk from between its reservation and its approval aborts a recorded declaration | [By reading only](../bugs/unverified-approver-keeps-a-declaration-pending.md). The coordinator must be cut off at that moment too |
