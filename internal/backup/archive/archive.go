@@ -63,14 +63,14 @@ func (a *Archive) runRead(ctx context.Context, read func(context.Context) error)
 	return cmp.Or(err, answer)
 }
 
-// runDownload passes an attempt that has received any byte through Retry as a success, and then reads the remainder.
-// The timeouts of Retry therefore bound the time without progress, whatever the size and the bandwidth.
+// runDownload passes an attempt that has received GetMinProgressBytes through Retry as a success, and then reads the remainder.
+// The timeouts and the backoff of Retry therefore apply to the attempts without progress, whatever the download's size.
 func (a *Archive) runDownload(ctx context.Context, download *objectstore.Download) ([]byte, error) {
 	for isPartial := true; isPartial; {
 		err := a.runRead(ctx, func(ctx context.Context) error {
 			previousBytes := len(download.GetBytes())
 			err := download.Resume(ctx)
-			if isPartial = err != nil && a.Retry != nil && len(download.GetBytes()) > previousBytes; isPartial {
+			if isPartial = err != nil && a.Retry != nil && len(download.GetBytes())-previousBytes >= download.GetMinProgressBytes(); isPartial {
 				return nil
 			}
 			return err

@@ -82,8 +82,18 @@ func (a *Archive) WriteManifest(ctx context.Context, manifest *wire.Manifest) (*
 
 // ReadManifest returns ErrDamaged if the manifest does not exist.
 func (a *Archive) ReadManifest(ctx context.Context, number uint64) (*Manifest, error) {
+	download := objectstore.NewObjectDownload(a.Store, MakeManifestName(number), maxManifestBytes)
+	manifest, err := a.downloadManifest(ctx, number, download)
+	// The failed response may have ended in the server's error text, or the next may have ignored the Range header.
+	if errors.Is(err, ErrDamaged) && download.IsResumed() {
+		return a.downloadManifest(ctx, number, objectstore.NewObjectDownload(a.Store, MakeManifestName(number), maxManifestBytes))
+	}
+	return manifest, err
+}
+
+func (a *Archive) downloadManifest(ctx context.Context, number uint64, download *objectstore.Download) (*Manifest, error) {
 	name := MakeManifestName(number)
-	data, err := a.runDownload(ctx, objectstore.NewObjectDownload(a.Store, name, maxManifestBytes))
+	data, err := a.runDownload(ctx, download)
 	if err != nil {
 		return nil, classifyReadError(name, err)
 	}

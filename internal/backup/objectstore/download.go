@@ -9,6 +9,10 @@ import (
 	"io"
 )
 
+// An attempt has made progress if it has received 1/progressDivisor of its range, or else sufficientProgressBytes.
+// The fraction is for small ranges, of which many share a link at once.
+const progressDivisor, sufficientProgressBytes = 8, 256 << 10
+
 // Download is a read that keeps its bytes after an error, so that it can be resumed. Objects are immutable, so the parts are consistent.
 type Download struct {
 	store Store
@@ -16,6 +20,7 @@ type Download struct {
 	// length is ToEnd for a whole object, which may have maxBytes.
 	offset, length, maxBytes int64
 	data                     bytes.Buffer
+	isResumed                bool
 }
 
 // NewRangeDownload returns a Download of exactly length bytes from offset. length is positive.
@@ -33,8 +38,20 @@ func NewObjectDownload(store Store, name string, maxBytes int64) *Download {
 // GetBytes returns the bytes that have been received. They are complete once Resume has succeeded.
 func (d *Download) GetBytes() []byte { return d.data.Bytes() }
 
+// GetMinProgressBytes returns the positive number of bytes from which a failed call of Resume counts as progress.
+func (d *Download) GetMinProgressBytes() int {
+	if d.length == ToEnd {
+		return sufficientProgressBytes
+	}
+	return int(min(d.length/progressDivisor+1, sufficientProgressBytes))
+}
+
+// IsResumed reports whether the download has kept the bytes of a failed response.
+func (d *Download) IsResumed() bool { return d.isResumed }
+
 // Resume requests the missing bytes once. It is not called after it has succeeded.
 func (d *Download) Resume(ctx context.Context) error {
+	d.isResumed = d.data.Len() > 0
 	if d.length == ToEnd {
 		return d.resumeObject(ctx)
 	}

@@ -184,7 +184,7 @@ func (n Node) openArchive(ctx context.Context, run *Run) (*archive.Archive, erro
 	}
 	opened.PlanBytes = n.planBytes
 	opened.Retry = func(ctx context.Context, read func(context.Context) error) error {
-		attemptRead := addReadTimeout(ctx, n.Runtime, read)
+		attemptRead := addReadTimeout(ctx, n.Runtime, maxReadTimeout, read)
 		return run.retry(ctx, func(int) error { return attemptRead() })
 	}
 	return opened, nil

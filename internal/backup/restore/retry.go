@@ -12,7 +12,7 @@ const (
 	minRetryDelay, maxRetryDelay = 20 * time.Millisecond, 2 * time.Second
 	// maxCountedAttemptDuration keeps the work of a long task, between two isolated errors, from counting as an outage.
 	maxCountedAttemptDuration = time.Minute
-	// The timeout of a request to the store doubles while its attempts receive nothing.
+	// The timeout of a request to the store doubles only in the planning. A task keeps minReadTimeout, because another node can run it.
 	minReadTimeout, maxReadTimeout = 30 * time.Second, 2 * time.Minute
 )
 
@@ -46,9 +46,9 @@ func (r *Run) retry(ctx context.Context, step func(attempt int) error) error {
 	return err
 }
 
-// addReadTimeout returns a function that makes the next attempt of read.
-func addReadTimeout(ctx context.Context, runtime task.Runtime, read func(context.Context) error) func() error {
-	timeout := task.NewBackoff(minReadTimeout, maxReadTimeout)
+// addReadTimeout returns a function that makes the next attempt of read. Their timeouts double from minReadTimeout to maxTimeout.
+func addReadTimeout(ctx context.Context, runtime task.Runtime, maxTimeout time.Duration, read func(context.Context) error) func() error {
+	timeout := task.NewBackoff(minReadTimeout, maxTimeout)
 	return func() error {
 		ctx, cancel := runtime.WithTimeout(ctx, timeout.Get())
 		defer cancel()

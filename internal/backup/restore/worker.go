@@ -163,10 +163,15 @@ func (w *Worker) executeTask(ctx context.Context, encoded []byte) (*wire.Restore
 func (w *Worker) newReadRetry() func(context.Context, func(context.Context) error) error {
 	var hasResponse atomic.Bool
 	return func(ctx context.Context, read func(context.Context) error) error {
-		attemptRead := addReadTimeout(ctx, w.Runtime, read)
+		attemptRead := addReadTimeout(ctx, w.Runtime, minReadTimeout, read)
 		err := attemptRead()
 		if err != nil && hasResponse.Load() && ctx.Err() == nil {
-			err = retryTransient(ctx, w.Runtime, readRetryTimeout, func(error) error { return attemptRead() })
+			err = retryTransient(ctx, w.Runtime, readRetryTimeout, func(previous error) error {
+				if previous == nil { // The first attempt has been made.
+					return err
+				}
+				return attemptRead()
+			})
 		}
 		if err == nil {
 			hasResponse.Store(true)
