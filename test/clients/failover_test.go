@@ -87,7 +87,7 @@ func (s *scriptedServers) runCall(call func(), handlers ...http.HandlerFunc) []i
 	return slices.Clone(s.indexes)
 }
 
-func (f *fixture) connectToScriptedServers(t *testing.T) (*scriptedServers, remote) {
+func (f *fixture) connectToScriptedServers(t *testing.T, timeout time.Duration) (*scriptedServers, remote) {
 	s := &scriptedServers{}
 	var urls []string
 	for index := range 3 {
@@ -102,7 +102,7 @@ func (f *fixture) connectToScriptedServers(t *testing.T) (*scriptedServers, remo
 		t.Cleanup(server.Close)
 		urls = append(urls, server.URL)
 	}
-	return s, f.startDriver(t).openObject("Client", urls, fields{"timeout": callTimeout}).openObject("open_tenant", "acme", fields{"tenant_id": uint64(1)})
+	return s, f.startDriver(t).openObject("Client", urls, fields{"timeout": timeout}).openObject("open_tenant", "acme", fields{"tenant_id": uint64(1)})
 }
 
 // checkFailoverOfOneCall requires that a refusal, which may concern only one tenant, leads no other call to a node that has not answered.
@@ -122,7 +122,7 @@ func (f *fixture) checkFailoverOfOneCall(t *testing.T) {
 	// After an unknown outcome, staleAttempt ends a write without a result.
 	unknown, staleAttempt := refuse(http.StatusGatewayTimeout, "outcome_unknown"), refuse(http.StatusConflict, "stale_attempt")
 	disconnect := func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }
-	servers, tenant := f.connectToScriptedServers(t)
+	servers, tenant := f.connectToScriptedServers(t, callTimeout)
 	put := func() { tenant.tryCall("put", "a", []byte("1")) }
 	putBatch := func() { tenant.tryCall("write_batch", []fields{{"key": "a", "value": []byte("1")}}) }
 	first := servers.runCall(put, confirm)[0]
@@ -146,8 +146,39 @@ func (f *fixture) checkFailoverOfOneCall(t *testing.T) {
 	require.Equal(t, []int{first}, servers.runCall(put, confirm))
 }
 
-func (f *fixture) checkForkDuringTLSCalls(t *testing.T) {
-	command := python.makeCommand(newContext(t), f.directory, "fork_tls.py")
+// checkFailoverAfterTimeout gives each call one attempt, and requires that the next call does not repeat it, except after an overload.
+func (f *fixture) checkFailoverAfterTimeout(t *testing.T) {
+	const timeout = 100 * time.Millisecond
+	respondLate := func(status int, body string) http.HandlerFunc {
+		return func(writer http.ResponseWriter, _ *http.Request) {
+			time.Sleep(timeout)
+			writer.WriteHeader(status)
+			_, _ = io.WriteString(writer, body)
+		}
+	}
+	const unavailable, overloaded = `{"code": "unavailable", "message": "injected"}`, `{"code": "overloaded", "message": "injected"}`
+	servers, tenant := f.connectToScriptedServers(t, timeout)
+	put := func() { tenant.tryCall("put", "a", []byte("1")) }
+	putBatch := func() { tenant.tryCall("write_batch", []fields{{"key": "a", "value": []byte("1")}}) }
+	first := servers.runCall(put, respondLate(http.StatusServiceUnavailable, unavailable))[0]
+	second, third := (first+1)%3, (first+2)%3
+
+	require.Equal(t, []int{second}, servers.runCall(putBatch, respondLate(http.StatusOK, `{"results": [`+unavailable+`]}`)))
+	require.Equal(t, []int{third}, servers.runCall(putBatch, respondLate(http.StatusOK, `{"results": [`+overloaded+`]}`)))
+	for range 2 {
+		require.Equal(t, []int{third}, servers.runCall(put, respondLate(http.StatusTooManyRequests, overloaded)))
+	}
+}
+
+func (f *fixture) checkForkDuringTLSCalls(t *testing.T) { f.runPythonScript(t, "fork_tls.py") }
+
+func (f *fixture) checkSignalHandlers(t *testing.T) { f.runPythonScript(t, "signal_handlers.py") }
+
+func (f *fixture) checkPatchedSocketClass(t *testing.T) { f.runPythonScript(t, "patched_socket.py") }
+
+// runPythonScript passes the CA file, the token file and the URLs as arguments.
+func (f *fixture) runPythonScript(t *testing.T, name string) {
+	command := python.makeCommand(newContext(t), f.directory, name)
 	command.Args = append(command.Args, f.Security.CAFile, f.Security.AdminTokenFile)
 	command.Args = append(command.Args, f.listURLs()...)
 	output, err := command.CombinedOutput()

@@ -134,12 +134,14 @@ func runConformanceSuite(t *testing.T, tested *language) {
 		"ForeignResponses": f.checkForeignResponses, "EarlyRefusal": f.checkEarlyRefusal, "SlowTransfers": f.checkSlowTransfers, "TransactionExpiry": f.checkTransactionExpiry,
 		"BatchKeepsItsFirstAttempt": f.checkBatchKeepsItsFirstAttempt, "FirstWriteAfterALostResponse": f.checkFirstWriteAfterALostResponse,
 		"CreationAfterAFailedAttempt": f.checkCreationAfterAFailedAttempt, "RotationDuringABatch": f.checkRotationDuringABatch,
-		"SilentWatchStart": f.checkSilentWatchStart, "FailoverOfOneCall": f.checkFailoverOfOneCall,
+		"SilentWatchStart": f.checkSilentWatchStart, "FailoverOfOneCall": f.checkFailoverOfOneCall, "FailoverAfterTimeout": f.checkFailoverAfterTimeout,
 	} {
 		t.Run(name, check)
 	}
 	if tested == python {
 		t.Run("ForkDuringTLSCalls", f.checkForkDuringTLSCalls)
+		t.Run("SignalHandlers", f.checkSignalHandlers)
+		t.Run("PatchedSocketClass", f.checkPatchedSocketClass)
 	}
 }
 

@@ -54,6 +54,7 @@ export async function sendBatch(
       return results;
     }
     if (!(await backoff.waitForRetry())) {
+      failover.recordTimeout(isOverloaded);
       return results;
     }
     if (codes.has("outcome_unknown")) {

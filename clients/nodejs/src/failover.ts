@@ -2,7 +2,8 @@
  * Chooses the node of each attempt.
  *
  * A refusal may concern only one tenant or shard, so it moves only its own call. The client follows once another node has answered
- * that call, or once a connection has failed. One tenant's refusals therefore lead no other call to a silent node.
+ * that call, once a connection has failed, or once the call has timed out other than by overload.
+ * One tenant's rate limit therefore leads no other call to a silent node.
  */
 
 import { randomInt } from "node:crypto";
@@ -68,6 +69,13 @@ export class Failover {
   recordConnectionFailure(): void {
     this.#ring.failureTimes.set(this.node, performance.now());
     this.#ring.leaveNode(this.node);
+  }
+
+  /** Starts later calls after the last node that this one has tried, since a call may time out before it reaches one that serves. */
+  recordTimeout(isOverloaded: boolean): void {
+    if (!isOverloaded && this.#ring.current === this.#origin) {
+      this.#ring.current = this.#ring.findNextHealthy(this.node) ?? this.#ring.getNext(this.node);
+    }
   }
 
   /** An overloaded node serves, so it is preferred to a failed one. After another error, any node may be the only one that serves. */

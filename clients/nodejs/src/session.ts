@@ -239,10 +239,14 @@ export class Session {
     if (error.cause !== undefined) {
       failover.recordConnectionFailure();
     }
+    if (!(await backoff.waitForRetry())) {
+      failover.recordTimeout(error.code === "overloaded");
+      return false;
+    }
     if (error.code !== "stale_attempt") {
       failover.advanceNode(error.code === "overloaded");
     }
-    return backoff.waitForRetry();
+    return true;
   }
 
   #startAttempt({ node }: Failover, request: Request): Attempt {

@@ -45,6 +45,7 @@ def send_batch(session: Session, request: Request, writes: list[Fields]) -> list
             failover.record_answer()
             break
         if not backoff.wait_for_retry():
+            failover.record_timeout(retried_codes == {"overloaded"})
             break
         if "outcome_unknown" in retried_codes:
             first_attempt.record_unknown_outcome()

@@ -48,7 +48,8 @@ class Node:
         self._forget_connections()
 
     def _forget_connections(self) -> None:
-        self._lock = threading.Lock()
+        # It is reentrant, because a signal handler can call close.
+        self._lock = threading.RLock()
         self._idle_connections: list[http.client.HTTPConnection] = []
         self._sockets: weakref.WeakSet[socket.socket] = weakref.WeakSet()
         # It is set last, so that no other thread of a forked process takes one of the parent's connections.
@@ -59,12 +60,18 @@ class Node:
         if self._process_id != os.getpid():
             self._forget_connections()
 
+    def _pop_idle_connection(self) -> http.client.HTTPConnection | None:
+        """A signal handler could empty the list between a test of its length and the pop."""
+        try:
+            return self._idle_connections.pop()
+        except IndexError:
+            return None
+
     def acquire_connection(self, timeout_seconds: float) -> http.client.HTTPConnection:
         """Return an open connection, on which each send and receive has timeout_seconds."""
         self._leave_parent_connections()
         with self._lock:
-            while self._idle_connections:
-                connection = self._idle_connections.pop()
+            while connection := self._pop_idle_connection():
                 if not _is_readable(connection.sock):
                     connection.sock.settimeout(timeout_seconds)
                     return connection
@@ -95,8 +102,8 @@ class Node:
                 # SSLSocket.shutdown would discard the TLS state, and let another thread send plain text.
                 with contextlib.suppress(OSError):
                     socket.socket.shutdown(open_socket, socket.SHUT_RDWR)
-            while self._idle_connections:
-                self._idle_connections.pop().close()
+            while connection := self._pop_idle_connection():
+                connection.close()
 
 
 def write_request(connection: http.client.HTTPConnection, method: str, target: str, body: bytes | None, headers: dict[str, str]) -> None:

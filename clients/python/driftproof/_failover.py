@@ -1,7 +1,8 @@
 """Chooses the node of each attempt.
 
 A refusal may concern only one tenant or shard, so it moves only its own call. The client follows once another node has answered
-that call, or once a connection has failed. One tenant's refusals therefore lead no other call to a silent node.
+that call, once a connection has failed, or once the call has timed out other than by overload.
+One tenant's rate limit therefore leads no other call to a silent node.
 """
 
 import math
@@ -57,6 +58,11 @@ class Failover:
     def record_connection_failure(self) -> None:
         self._ring.failure_times[self.node] = time.monotonic()
         self._ring.leave_node(self.node)
+
+    def record_timeout(self, is_overloaded: bool) -> None:
+        """Start later calls after the last node that this one has tried, since a call may time out before it reaches one that serves."""
+        if not is_overloaded and self._ring.current is self._origin:
+            self._ring.current = self._ring.find_next_healthy(self.node) or self._ring.get_next(self.node)
 
     def advance_node(self, is_overloaded: bool) -> None:
         """An overloaded node serves, so it is preferred to a failed one. After another error, any node may be the only one that serves."""

@@ -82,13 +82,13 @@ class Session:
         self.ring = NodeRing(nodes)
         self._token_file = token_file
         self._token = _read_token(token_file) if token_file else token
-        self._locks_by_process_id: dict[int, threading.Lock] = {}
+        self._locks_by_process_id: dict[int, threading.RLock] = {}
         self._is_closed = False
 
     @property
-    def _lock(self) -> threading.Lock:
-        """Each process has its own, because a fork can copy a lock that another thread holds."""
-        return self._locks_by_process_id.setdefault(os.getpid(), threading.Lock())
+    def _lock(self) -> "threading.RLock":
+        """Each process has its own, because a fork can copy a lock that another thread holds. A signal handler can reenter it."""
+        return self._locks_by_process_id.setdefault(os.getpid(), threading.RLock())
 
     def close(self) -> None:
         self._is_closed = True
@@ -97,7 +97,9 @@ class Session:
 
     def observe_timestamp(self, timestamp: int) -> None:
         with self._lock:
-            self.timestamp = max(self.timestamp, timestamp)
+            # A signal handler could raise self.timestamp after a call of max, but does not run between these two lines.
+            if timestamp > self.timestamp:
+                self.timestamp = timestamp
 
     def make_first_attempt(self, result_milliseconds: int = 0) -> FirstAttempt:
         """An idle session starts with 0, whose refusal has a current timestamp."""
@@ -170,9 +172,12 @@ class Session:
             return False
         if self._is_closed:
             return False
+        if not backoff.wait_for_retry():
+            failover.record_timeout(error.code == "overloaded")
+            return False
         if error.code != "stale_attempt":
             failover.advance_node(error.code == "overloaded")
-        return backoff.wait_for_retry()
+        return True
 
     @contextlib.contextmanager
     def _open_response(

@@ -5,8 +5,9 @@ Each thread therefore holds a lock of its own during a call of OpenSSL, and a fo
 The sockets are non-blocking, and wait for the network without that lock, so that a silent node delays no fork.
 """
 
-import contextlib
+import functools
 import http.client
+import operator
 import os
 import selectors
 import ssl
@@ -15,7 +16,7 @@ import time
 import weakref
 from collections.abc import Callable
 from pathlib import Path
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 # Unlike epoll, these need no descriptor of their own. Windows has no poll.
 _Selector = getattr(selectors, "PollSelector", selectors.SelectSelector)
@@ -23,7 +24,7 @@ _Selector = getattr(selectors, "PollSelector", selectors.SelectSelector)
 # It guards _thread_locks and _locks_of_fork. All locks are reentrant, because a signal handler can fork.
 _registry_lock = threading.RLock()
 _thread_locks: "weakref.WeakSet[threading.RLock]" = weakref.WeakSet()
-_locks_of_fork = contextlib.ExitStack()
+_locks_of_fork: "list[threading.RLock]" = []
 
 
 class _ThreadState(threading.local):
@@ -37,22 +38,35 @@ _thread_state = _ThreadState()
 
 
 def _block_openssl_calls() -> None:
-    _registry_lock.acquire()
-    _locks_of_fork.callback(_registry_lock.release)
-    for lock in list(_thread_locks):
-        _locks_of_fork.enter_context(lock)
+    # No bytecode, and so no signal handler, runs between the acquisition of a lock and its addition to the list.
+    _locks_of_fork.extend(filter(operator.methodcaller("acquire"), list(_thread_locks)))
 
 
-def _resume_openssl_calls() -> None:
-    _locks_of_fork.pop_all().close()
+class _LockReleases:
+    """Each iteration releases _locks_of_fork, and runs no bytecode."""
+
+    __iter__ = staticmethod(functools.partial(map, operator.methodcaller("release"), _locks_of_fork))
 
 
 if hasattr(os, "register_at_fork"):
-    os.register_at_fork(before=_block_openssl_calls, after_in_parent=_resume_openssl_calls, after_in_child=_resume_openssl_calls)
+    # The hooks after a fork must be C functions. A signal that has arrived during the fork is handled at the next bytecode,
+    # and an exception of its handler would abort a Python function with the locks held.
+    _hooks: list[Callable[[], object]] = [functools.partial(list, _LockReleases()), _locks_of_fork.clear, _registry_lock.release]
+    for _hook in _hooks:
+        os.register_at_fork(after_in_parent=_hook, after_in_child=_hook)
+    # The hooks before a fork run in reverse order.
+    os.register_at_fork(before=_block_openssl_calls)
+    os.register_at_fork(before=_registry_lock.acquire)
 
 
-class _Socket(ssl.SSLSocket):
-    """sendall and recv_into use send and read."""
+if TYPE_CHECKING:
+    _MixinBase = ssl.SSLSocket
+else:
+    _MixinBase = object
+
+
+class _SocketMixin(_MixinBase):
+    """It extends the socket class of ssl or of gevent. In both, recv_into uses read."""
 
     def settimeout(self, timeout_seconds: float | None) -> None:
         self._timeout_seconds = timeout_seconds or 0
@@ -68,8 +82,17 @@ class _Socket(ssl.SSLSocket):
     def read(self, *arguments: Any) -> Any:
         return self._call_openssl(super().read, arguments)
 
-    def send(self, *arguments: Any) -> Any:
-        return self._call_openssl(super().send, arguments)
+    def sendall(self, data: Any, flags: int = 0) -> None:
+        """gevent's sendall would apply the base class's timeout of 0."""
+        remaining = memoryview(data)
+        while remaining:
+            remaining = remaining[self._call_openssl(self._send_once, (remaining, flags)) :]
+
+    def _send_once(self, data: memoryview, flags: int) -> int:
+        """gevent's send returns 0 where that of ssl raises."""
+        if byte_count := self.send(data, flags):
+            return byte_count
+        raise ssl.SSLWantWriteError
 
     def _call_openssl(self, method: Callable[..., Any], arguments: tuple[Any, ...]) -> Any:
         deadline = time.monotonic() + self._timeout_seconds
@@ -90,7 +113,8 @@ class _Socket(ssl.SSLSocket):
 def create_tls_context(ca_file: str | Path | None) -> ssl.SSLContext:
     with _thread_state.lock:
         context = ssl.create_default_context(cafile=ca_file)
-    context.sslsocket_class = _Socket
+    # gevent can replace the base class after the import of this module.
+    context.sslsocket_class = type("_Socket", (_SocketMixin, context.sslsocket_class), {})
     return context
 
 
