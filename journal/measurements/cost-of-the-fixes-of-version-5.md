@@ -107,3 +107,28 @@ Crossing the clients and nodes at a load average above 100 did not isolate it, s
 **`usage` under its tenant's overload.** `kv` offered 300,000 a second to one tenant with a million keys on three one-core nodes, which served about 260,000.
 `tenant usage` succeeded six times of six: in 11 and 20 s at `7824e6b9`, and in 1.6 to 9.8 s at `a69bae05`. The HTTP call took 0.8 to 2.2 s four times, and reached its timeout of 5 s once with each build.
 A count's pages follow each other, and each waits like the tenant's other calls. A caller with a short timeout can therefore fail for as long as the overload lasts, which may be what the tester saw.
+
+## `kv` at the end of the fixes
+
+On the idle machine, the first section's command gave 312, 293 and 339 thousand a second at `4d6a9338`, against 279, 256 and 277 at `0eff8bb2`. **About 3 of those 13 points were reproduced, with no single cause, so no code changed.**
+
+To cancel the host's noise, both builds ran at the same time, and swapped cores after each pair. Each had three nodes of two cores on tmpfs, 512 clients on three cores, and a retention of 8 s. Counts are sums over the nodes.
+
+| Four pairs | `4d6a9338` | `0eff8bb2` |
+| --- | --- | --- |
+| Thousands a second | 180, 183, 202, 201 | 179, 177, 193, 196 |
+| Nodes' CPU for each operation, µs | 24.1, 23.5, 21.6, 21.8 | 24.3, 24.3, 22.6, 22.1 |
+| Generator's CPU for each operation, µs | 9.9, 9.7, 8.9, 9.1 | 9.8, 10.5, 9.9, 10.1 |
+| Allocations; KB allocated; KB written to files and sockets, for each operation | 19.6; 4.88; 2.40 | 19.0; 4.98; 2.40 |
+| Log syncs; Raft entries; peer frames, for 1,000 operations | 26; 101; 79 | 26; 95; 98 |
+| Mean read; write within a node, ms | 1.31; 2.53 | 1.28; 2.94 |
+| `Read.Execute`; `measureShards`, in percent of a node's profile | 1.2; 1.5 | 2.5; 2.3 |
+
+- **[Reads going first](../decisions/reads-before-writes.md) explains the extra frames and the slower writes, but not the throughput.** A build with the old order had the old values of both, and still served 167 and 165 against 173 and 167 for `4d6a9338`. Beside `0eff8bb2` it served 171 and 192 against 172 and 210.
+- **The newer generator takes 4 to 7% more CPU time.** The 4% is the mean of six disturbed pairs on the old nodes. One profile of each showed no new function near the top.
+- With the newer client, the nodes of `7824e6b9` served 200 and 177 against 206 and 176 for those of `4d6a9338`.
+- `Read.Execute` varied from 1.2 to 4.1% against 0.6 to 1.7%. It doubled in copying values as in seeking, which suggests more reads of the engine and not slower blocks. `measureShards` was higher in all four pairs, which was not explained.
+- The ballasts are two preallocated files of 32 MiB for each node, made at its start, before the warmup.
+
+**The loss on a disk is neither confirmed nor excluded.** Nodes of four cores with 1,024 clients ran in turn for 7 s each, while the load average rose to 48. They served 222, 385, 400 and 157 thousand a second at `4d6a9338`, and 281, 305, 261 and 140 at `0eff8bb2`.
+They wrote 0.87 to 0.99 KB to the disk for each operation against 0.87 to 1.05, with 11 to 27 syncs for 1,000 operations against 12 to 25. The next step is that rig on an idle machine, with the old order as a third build.
