@@ -22,3 +22,5 @@
 **Tests.** `TestTaskFailsWithinAMinuteOfReadsWithoutProgress` and `TestManifestIsReadAgainAfterAMismatchOfAResumedDownload` fail without the fix.
 
 **Cost.** By the constants, a restore can fail if every node has less than about 0.3 Mbit/s to the store (four tasks, each with 256 KiB in 30 s), or if every response breaks before the minimum. The released limit is 2.3 Mbit/s. A manifest whose second download is corrupted in the same way is still reported as damaged.
+
+**Sections.** Another independent model found that the planning still called a resumed section damaged, in 3 of 3 runs. Every section is now downloaded once more after such a mismatch: `TestSectionIsReadAgainAfterAMismatchOfAResumedDownload`. If both downloads end in a server's error text, the restore still reports damage.

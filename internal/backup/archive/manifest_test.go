@@ -49,3 +49,15 @@ func TestManifestIsReadAgainAfterAMismatchOfAResumedDownload(t *testing.T) {
 		})
 	}
 }
+
+func TestSectionIsReadAgainAfterAMismatchOfAResumedDownload(t *testing.T) {
+	memory := &storetest.Memory{}
+	section := uploadItems(t, &Archive{Store: memory}, 1, 1, makeVersion("key", "value", 1))[0]
+	archive := &Archive{
+		Store: &nonconformingStore{Store: memory, errorText: "<Error>"},
+		Retry: func(ctx context.Context, read func(context.Context) error) error { return read(ctx) },
+	}
+	items, err := archive.ReadSection(t.Context(), section)
+	require.NoError(t, err)
+	require.Equal(t, "value", string(items[0].Value))
+}

@@ -118,12 +118,12 @@ func (a *Archive) ReadSection(ctx context.Context, section *wire.Section) ([]*wi
 	if section.StoredBytes == 0 || max(section.StoredBytes, section.RawBytes) > maxSectionBytes || section.Offset > math.MaxInt64-maxSectionBytes {
 		return nil, describeDamage(name, "is listed with a section of %d stored and %d raw bytes at offset %d", section.StoredBytes, section.RawBytes, section.Offset)
 	}
-	block, err := a.runDownload(ctx, objectstore.NewRangeDownload(a.Store, name, int64(section.Offset), int64(section.StoredBytes)))
-	if err != nil {
-		return nil, classifyReadError(name, err)
+	block, isResumed, err := a.downloadSection(ctx, section)
+	if errors.Is(err, ErrDamaged) && isResumed { // See ReadManifest.
+		block, _, err = a.downloadSection(ctx, section)
 	}
-	if checksum := sha256.Sum256(block); !bytes.Equal(checksum[:], section.Sha256) {
-		return nil, describeDamage(name, "does not match its SHA-256 at offset %d", section.Offset)
+	if err != nil {
+		return nil, err
 	}
 	var page wire.BackupPage
 	if err := a.decodeBlock(block, int(section.RawBytes), name, page.UnmarshalVTUnsafe); err != nil {
@@ -135,6 +135,16 @@ func (a *Archive) ReadSection(ctx context.Context, section *wire.Section) ([]*wi
 		return nil, describeDamage(name, "has other keys at offset %d than its manifest lists", section.Offset)
 	}
 	return items, nil
+}
+
+func (a *Archive) downloadSection(ctx context.Context, section *wire.Section) (block []byte, isResumed bool, err error) {
+	download := objectstore.NewRangeDownload(a.Store, section.ObjectName, int64(section.Offset), int64(section.StoredBytes))
+	if block, err = a.runDownload(ctx, download); err != nil {
+		err = classifyReadError(section.ObjectName, err)
+	} else if checksum := sha256.Sum256(block); !bytes.Equal(checksum[:], section.Sha256) {
+		err = describeDamage(section.ObjectName, "does not match its SHA-256 at offset %d", section.Offset)
+	}
+	return block, download.IsResumed(), err
 }
 
 // ReadConfirmedSection is ReadSection for a process that has not read the manifests. It reports damage only if its store and key
