@@ -192,6 +192,7 @@
 - [Style review of the changes since 11d02b0](reviews/style-review.md)
 - [A trial of the sweep by scan, of small values in the log, and of full volumes](reviews/sweep-tester.md)
 - [Testers of `4d6a9338`, and of the first fixes of cluster version 5](reviews/testers-of-the-first-fixes-of-version-5.md)
+- [Testers of the last fixes of cluster version 5](reviews/testers-of-the-last-fixes-of-version-5.md)
 - [Testers of the later fixes of cluster version 5](reviews/testers-of-the-later-fixes-of-version-5.md)
 - [Testers of the speed changes of cluster version 5](reviews/testers-of-the-speed-changes-of-version-5.md)
 - [A tester's check of transactions](reviews/transactions-tester.md)
@@ -252,9 +253,11 @@
 - [The CLI could not continue a scan of a deleted tenant](bugs/cli-page-token-after-deletion.md)
 - [A Go client keeps dialing a removed node](bugs/client-dials-a-removed-node.md)
 - [A Python or Node.js write could apply twice after a jump of the cluster's time](bugs/client-repeat-after-a-time-jump.md)
+- [A Python or Node.js client stayed on a partitioned node](bugs/client-stays-in-partitioned-zone.md)
 - [The Python and Node.js clients aborted slow transfers, and Python lost an early refusal](bugs/clients-abort-slow-transfers.md)
 - [The Python and Node.js clients took a proxy's response for a node's](bugs/clients-trust-foreign-responses.md)
 - [A clone wrote into the original's backup](bugs/clone-continues-backup.md)
+- [`close` in a signal handler deadlocked the Python client](bugs/close-in-signal-handler-deadlocks.md)
 - [A committed transaction was run again, or reported as refused](bugs/committed-transaction-is-repeated.md)
 - [Cleanup compacted all keys at once, and the node ran out of space](bugs/compaction-exhausts-disk.md)
 - [A range deletion of long keys could leave a full disk full](bugs/compactions-of-long-keys-grow.md)
@@ -481,6 +484,7 @@
 - [A rollback printed a line before its start, and then overwrote a client's write](bugs/progress-precedes-rollback-start.md)
 - [Both proxies refused valid keys](bugs/proxies-refuse-valid-keys.md)
 - [The Python example stored another value, or dropped a condition](bugs/python-converted-arguments.md)
+- [The Python client's TLS failed under gevent](bugs/python-tls-fails-under-gevent.md)
 - [The stored quota refused the retry of an applied bulk write](bugs/quota-refuses-applied-bulk-write.md)
 - [A range deletion gave up under a low rate limit](bugs/range-deletion-under-a-rate-limit.md)
 - [Transactions with read ranges stalled their shard](bugs/range-locks-are-compared-in-pairs.md)
@@ -540,6 +544,7 @@
 - [A restore published an empty tenant after a rebuild](bugs/restore-published-after-rebuild.md)
 - [An interrupted restore refused the repeat with its own timestamp](bugs/restore-refuses-its-own-timestamp.md)
 - [A test expected a restore to omit a tenant whose deletion had begun](bugs/restore-test-omits-a-deleting-tenant.md)
+- [A restore waited for a stalled read, and trusted a resumed manifest](bugs/restore-waits-for-a-stalled-read.md)
 - [Some restores dropped unexpired keys, and others wrote expired ones](bugs/restores-misjudge-expiries.md)
 - [A resumed `export-all` hid a rollback](bugs/resumed-export-hides-rollback.md)
 - [A resumed restore denied the tenant that it had created](bugs/resumed-restore-denies-its-tenant.md)
@@ -575,6 +580,7 @@
 - [The status counted a serving shard as unavailable](bugs/serving-shard-counts-as-unavailable.md)
 - [A restart removed the guard of a rebuild's plan](bugs/shown-plan-is-forgotten.md)
 - [A shrinking Raft snapshot exhausted the disk, and the node could not start again](bugs/shrinking-snapshot-exhausts-disk.md)
+- [A signal during a fork blocked the Python client's other threads](bugs/signal-during-fork-blocks-threads.md)
 - [One silent node failed the start of a Python or Node.js watch](bugs/silent-node-fails-watch-start.md)
 - [A history did not say that cleanup had shortened it](bugs/silently-shortened-history.md)
 - [A tenant's large values counted for its neighbours](bugs/size-of-large-values.md)

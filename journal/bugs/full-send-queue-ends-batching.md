@@ -20,3 +20,4 @@ The newest call now goes first while the oldest has used half of its timeout, an
 **Tests.** `TestSentBatchMakesRoomForManyOfTheOldestCalls` and `TestNewestCallGetsTheSpaceOnceTheOldestHasUsedHalfOfItsTimeout`.
 
 **Cost.** The queue may hold one more batch.
+The newest-first order has a cost with a fixed number of callers. In one run each, 350, 410 and 480 callers on a full link had 0, 33 and 38% failures, against 8, 6 and 27% in the strict order. The link stayed full.

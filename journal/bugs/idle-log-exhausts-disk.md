@@ -34,7 +34,12 @@ So a running node deletes a second ballast once less than its size is free. At 5
 The first remedy copied all entries forward while a peer was away, if they took at most a quarter of the dropped segments. Another independent model showed that this was worse: with 240 MiB of log and an abrupt fill, the copy took the last space, and both running nodes exited. And 6 MB of earlier puts made it drop the one missed entry.
 A smaller log now always keeps each group's newest entries, in equal shares of a quarter of one small segment, and knows nothing of the peers. Admitting small snapshots below their floor was not built: it helps only the catalog, and their installation needs compactions.
 
-**Tests.** `TestSmallerLogKeepsTheEntriesOfAnAbsentPeer`, `TestSmallerLogKeepsABoundedNumberOfEachGroupsNewestEntries`, `TestIdleLogFitsBelowTheLastFloor`, `TestRunningNodeReleasesOnlyItsOwnBallast`, `TestNodeReleasesItsLastBallastBeforeAWriteStall`. The log's model test now changes the divisor between crashes.
+A third model found that 256 idle shards left the catalog too small a share, in 6 of 6 runs. The catalog now takes up to half first. No tester has tried that.
+
+**Open.** The other shards still get equal shares, although most hold only entries that every peer has: `TestSmallerLogKeepsTheNewEntriesOfAShardBesideManyIdleOnes`. Keeping the newest of all shards needs their age, which a copy's position does not show.
+And a node with 50 MiB of unflushed writes exits if one allocation leaves it 12 MiB, as in `4d6a9338`, which then does not start again: `TestFlushAfterAnAbruptFillFitsOnTheDisk`. Releasing both ballasts before that flush was not tried, and would leave none for the start.
+
+**Tests.** `TestSmallerLogKeepsTheEntriesOfAnAbsentPeer`, `TestSmallerLogKeepsTheCatalogsEntriesBesideManyGroups`, `TestSmallerLogKeepsABoundedNumberOfEachGroupsNewestEntries`, `TestIdleLogFitsBelowTheLastFloor`, `TestRunningNodeReleasesOnlyItsOwnBallast`, `TestNodeReleasesItsLastBallastBeforeAWriteStall`. The log's model test now changes the divisor between crashes.
 
 **Cost.** Up to 32 MiB more of each volume. With under 48 MiB free, a node keeps as little as 256 KiB of entries for a peer, which otherwise needs a Raft snapshot.
 A program that writes slowly can take both ballasts, and the node then starts only after space has been freed. A sync has one more comparison.

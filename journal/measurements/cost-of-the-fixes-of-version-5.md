@@ -132,3 +132,25 @@ To cancel the host's noise, both builds ran at the same time, and swapped cores 
 
 **The loss on a disk is neither confirmed nor excluded.** Nodes of four cores with 1,024 clients ran in turn for 7 s each, while the load average rose to 48. They served 222, 385, 400 and 157 thousand a second at `4d6a9338`, and 281, 305, 261 and 140 at `0eff8bb2`.
 They wrote 0.87 to 0.99 KB to the disk for each operation against 0.87 to 1.05, with 11 to 27 syncs for 1,000 operations against 12 to 25. The next step is that rig on an idle machine, with the old order as a third build.
+
+## The final series
+
+`kv` ran ten more times each, alone and on a quiet host, at `c15e406f`. That shows no loss.
+
+| | `4d6a9338` | With the fixes |
+| --- | --- | --- |
+| Thousands a second: median; range | 322; 279 to 391 | 329; 289 to 380 |
+| Runs that missed the write limit | 1 | 0 |
+| Wait, s | 0.15 to 0.42 | 0.12 to 0.61 |
+
+The three runs at `0eff8bb2` that had suggested one also ran `parcel` at 12,000 a second for each core, and `overload`.
+
+| | `4d6a9338` | With the fixes |
+| --- | --- | --- |
+| `parcel`, runs within the limits | 0 of 3 | 2 of 3 |
+| `overload`: the peak, thousands a second | 174, 239, 231 | 245, 241, 253 |
+| Served at three times that peak, in percent | 56, 66, 80 | 42, 82, 65 |
+| Seconds until the latency is normal | 6.0, 0.2, 0.4 | 1.0, 7.4, 0.2 |
+| Wait in all three benchmarks, s | 351, 19, 3.5 | 4.7, 4.5, 1.9 |
+
+Which of `parcel`'s limits the failed runs missed was not recorded.

@@ -13,6 +13,8 @@ Each tester was an independent model with one narrow part, for 20 to 45 minutes,
 | Fixes | A restore's downloads | Two regressions, and a slow node that kept its task | 100 interrupted restores with 65,000 broken responses were exact |
 | Fixes | The Python and Node.js clients | Two regressions, of failover and of a signal during a fork, and an older deadlock of `close` | 238,200 writes through resets and 105 rotations; 36 watches of deleted tenants |
 | The fixes of those | The copy in the smaller log | One regression that stopped two nodes, and one remainder | 14 rounds of kills and power losses; 52 restores with a failure at the publication |
+| The third fixes | The bounded copy, and the send queue | The catalog's share, which is fixed, and an older exit in a flush, which is open | 16,994 puts through 53 fills, 22 kills and 35 power losses |
+| The third fixes | The clients' signals and failover, and a restore's retries | A section that was called damaged, and four in Python: three with forks, and one under eventlet | Failover at short timeouts; 3,500 signal handlers; 12 restores with up to 70% of the responses cut |
 
 The CI found a [wrong answer of a resumed restore](../bugs/resumed-restore-denies-its-tenant.md), and reading found a [fence that stopped a full shard](../bugs/rollback-fence-stops-a-full-shard.md). Four of the testers' side observations were bugs too: unconfirmed revocations, a waiting rebuild and two errors without a cause.
 None of the regressions lost a write or gave a wrong read. The smaller log took three attempts: the first kept nothing for a peer, the second too much, and the third keeps a fixed amount.

@@ -6,6 +6,8 @@ package raftlog
 import (
 	"cmp"
 	"slices"
+
+	"github.com/driftproof/driftproof/internal/base/keyspace"
 )
 
 // Those entries take at most one segment divided by retainedShareDivisor.
@@ -13,6 +15,13 @@ const retainedShareDivisor = 4
 
 // retainNewestEntries lowers the limits of checkpoints by maxBytes in all. The groups that need less than an equal share leave the rest to the others.
 func retainNewestEntries(checkpoints []checkpoint, maxBytes int64) {
+	// Every remedy for a full disk needs the catalog, which also logs far more than an idle shard. So it may take half first.
+	for index := range checkpoints {
+		if c := &checkpoints[index]; c.group.id.Shard == keyspace.CatalogShard {
+			limit, byteCount := c.findLowerLimit(maxBytes / 2)
+			c.limit, maxBytes = limit, maxBytes-byteCount
+		}
+	}
 	sizes := make(map[*Group]int64, len(checkpoints))
 	for _, c := range checkpoints {
 		_, sizes[c.group] = c.findLowerLimit(maxBytes)

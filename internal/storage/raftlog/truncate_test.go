@@ -7,6 +7,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/testing/knownissue"
 )
 
 func allowOnlyFirstGroup(id GroupID) uint64 {
@@ -97,6 +100,33 @@ func TestSmallerLogKeepsABoundedNumberOfEachGroupsNewestEntries(t *testing.T) {
 		lastIndex, _ := busy.LastIndex()
 		require.InEpsilon(t, testSegmentBytes/2/retainedShareDivisor, (lastIndex-firstIndex+3)*entryBytes, 0.2)
 	}
+}
+
+// countRetainedEntries returns how many of ten new entries of shard a smaller log keeps, beside many groups with older ones.
+func countRetainedEntries(t *testing.T, shard keyspace.ShardID) int {
+	log := openLog(t, vfs.NewMem())
+	for offset := range keyspace.ShardID(20) {
+		syncEntries(t, log.OpenGroup(GroupID{Shard: 100 + offset, Replica: 1}), 5, 100)
+	}
+	group := log.OpenGroup(GroupID{Shard: shard, Replica: 1})
+	syncEntries(t, group, 10, 100)
+	log.SetSegmentDivisor(2)
+	for range 20 {
+		log.SetMetadata([]byte("metadata"))
+		syncLog(t, log)
+	}
+	require.False(t, truncateLog(t, log, allowAll, 0))
+	firstIndex, _ := group.FirstIndex()
+	return 11 - int(firstIndex)
+}
+
+func TestSmallerLogKeepsTheCatalogsEntriesBesideManyGroups(t *testing.T) {
+	require.Equal(t, 10, countRetainedEntries(t, keyspace.CatalogShard))
+}
+
+func TestSmallerLogKeepsTheNewEntriesOfAShardBesideManyIdleOnes(t *testing.T) {
+	retainedCount := countRetainedEntries(t, 99)
+	require.Equal(knownissue.ExpectFailure(t), 10, retainedCount)
 }
 
 func TestSparesAreReusedAndThenDeleted(t *testing.T) {

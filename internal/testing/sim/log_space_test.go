@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"io/fs"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/internal/storage/diskspace"
+	"github.com/driftproof/driftproof/internal/testing/knownissue"
 )
 
 // An idle node logs 40 KiB a second, and has only the first of the three segments that its log normally takes.
@@ -88,5 +90,30 @@ func TestRunningNodeReleasesOnlyItsOwnBallast(t *testing.T) {
 			require.NoError(c, statFile("BALLAST"))
 			restore()
 		}
+	})
+}
+
+func TestFlushAfterAnAbruptFillFitsOnTheDisk(t *testing.T) {
+	const totalBytes = 128 << 20
+	segmentBytes := diskspace.Usage{TotalBytes: totalBytes}.GetSegmentBytes()
+	runScenarioWithSeeds(t, 1, Config{SegmentBytes: int64(segmentBytes), FlushInterval: time.Hour}, func(c *Cluster) {
+		client, tenant, _ := createTenantWithKey(c)
+		node := c.Nodes[2]
+		exhaustsDisk := func() bool {
+			capacityBytes := node.disk.measureUsedBytes() + segmentBytes/2
+			isExhausted, removeLimit := limitDiskCapacity(node, capacityBytes)
+			defer removeLimit()
+			node.disk.getUsage = func() vfs.DiskUsage {
+				return vfs.DiskUsage{TotalBytes: totalBytes, AvailBytes: capacityBytes - min(capacityBytes, node.disk.measureUsedBytes())}
+			}
+			c.Sleep(20 * time.Second)
+			return isExhausted.Load()
+		}
+		require.False(c, exhaustsDisk(), "without unflushed writes")
+		c.Sleep(10 * time.Second)
+		for index := range 3 * segmentBytes / 1000 {
+			require.True(c, client.Write(tenant, fmt.Sprint(index), Write{PaddingBytes: 1000}).IsServed())
+		}
+		require.False(knownissue.ExpectFailure(t), exhaustsDisk())
 	})
 }
