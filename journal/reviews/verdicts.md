@@ -89,6 +89,8 @@ A *marked* test is [expected to fail](../../docs/testing.md#known-issues). The [
 | A group of nodes that is cut off accepts a revoked token for up to `--max-token-table-age` | Impossible | No message reaches it, so it can only choose how long to serve. That flag is the choice: `TestCutOffGroupRefusesTokensAtTheMaximumTableAge` |
 | A node certificate can write to an unissued tenant ID or the catalog, or split to a merged shard's ID | Not a bug | A node's key [permits everything](../../docs/security.md), as does an unsecured node. The controller takes a new shard ID from the catalog for each split |
 | During a restore, an `admin` token can write to an ID with another key group rule | Not a bug | That role may fill any tenant. No tenant ever gets the ID, which the caller must invent. Otherwise it is refused: `TestAdminCannotWriteToATenantIDWithAnotherGroupRule` |
+| With TLS, a Python fork hangs [in a signal handler](../bugs/fork-in-signal-handler-deadlocks.md) or [during a thread's exit](../bugs/thread-exit-hangs-forked-child.md) | Open | Marked: `TestPythonForkDoesNotHangInASignalHandlerOrDuringAThreadExit` |
+| The Python client's `close` fails under eventlet | [Open](../bugs/close-fails-under-eventlet.md) | Marked: `TestPythonClientClosesWithASocketWrapper` |
 
 ## Unsettled
 

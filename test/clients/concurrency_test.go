@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftproof/driftproof/internal/testing/knownissue"
 	"github.com/driftproof/driftproof/test/harness"
 )
 
@@ -48,11 +49,42 @@ func (f *fixture) checkDelayedRangeDeletion(t *testing.T) {
 
 func TestPythonClientDoesNotDeadlockAfterAFork(t *testing.T) {
 	t.Parallel()
+	output, err := runPythonWithoutCluster(t, "fork.py")
+	require.NoError(t, err, output)
+}
+
+func TestPythonChildOfAnInterruptedForkCanStartThreads(t *testing.T) {
+	t.Parallel()
+	output, err := runPythonWithoutCluster(t, "interrupted_fork.py")
+	require.NoError(t, err, output)
+}
+
+func TestPythonForkDoesNotHangInASignalHandlerOrDuringAThreadExit(t *testing.T) {
+	t.Parallel()
+	var failures []string
+	for _, script := range []string{"fork_in_handler.py", "fork_during_thread_exit.py"} {
+		output, err := runPythonWithoutCluster(t, script)
+		require.Contains(t, output, "forking\n")
+		if err != nil {
+			failures = append(failures, script+": "+output)
+		}
+	}
+	require.Empty(knownissue.ExpectFailure(t), failures)
+}
+
+func TestPythonClientClosesWithASocketWrapper(t *testing.T) {
+	t.Parallel()
+	output, err := startFixture(t, python).makePythonCommand(t, "close_with_socket_wrapper.py").CombinedOutput()
+	require.Contains(t, string(output), "closing\n")
+	require.NoError(knownissue.ExpectFailure(t), err, "%s", output)
+}
+
+func runPythonWithoutCluster(t *testing.T, script string) (string, error) {
 	harness.FindProgram(t, python.program)
 	directory := t.TempDir()
 	python.installPackage(t, directory)
-	output, err := python.makeCommand(newContext(t), directory, "fork.py").CombinedOutput()
-	require.NoError(t, err, "%s", output)
+	output, err := python.makeCommand(newContext(t), directory, script).CombinedOutput()
+	return string(output), err
 }
 
 // connectToHandler returns a client of a server that is no node.

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -176,11 +177,15 @@ func (f *fixture) checkSignalHandlers(t *testing.T) { f.runPythonScript(t, "sign
 
 func (f *fixture) checkPatchedSocketClass(t *testing.T) { f.runPythonScript(t, "patched_socket.py") }
 
-// runPythonScript passes the CA file, the token file and the URLs as arguments.
 func (f *fixture) runPythonScript(t *testing.T, name string) {
+	output, err := f.makePythonCommand(t, name).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+}
+
+// makePythonCommand passes the CA file, the token file and the URLs as arguments.
+func (f *fixture) makePythonCommand(t *testing.T, name string) *exec.Cmd {
 	command := python.makeCommand(newContext(t), f.directory, name)
 	command.Args = append(command.Args, f.Security.CAFile, f.Security.AdminTokenFile)
 	command.Args = append(command.Args, f.listURLs()...)
-	output, err := command.CombinedOutput()
-	require.NoError(t, err, "%s", output)
+	return command
 }

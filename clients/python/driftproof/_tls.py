@@ -51,9 +51,11 @@ class _LockReleases:
 if hasattr(os, "register_at_fork"):
     # The hooks after a fork must be C functions. A signal that has arrived during the fork is handled at the next bytecode,
     # and an exception of its handler would abort a Python function with the locks held.
-    _hooks: list[Callable[[], object]] = [functools.partial(list, _LockReleases()), _locks_of_fork.clear, _registry_lock.release]
+    _hooks: list[Callable[[], object]] = [functools.partial(list, _LockReleases()), _locks_of_fork.clear]
     for _hook in _hooks:
         os.register_at_fork(after_in_parent=_hook, after_in_child=_hook)
+    # If a signal handler's exception has interrupted the acquisition, the child's copy belongs to another thread.
+    os.register_at_fork(after_in_parent=_registry_lock.release, after_in_child=_registry_lock._at_fork_reinit)  # type: ignore[attr-defined]
     # The hooks before a fork run in reverse order.
     os.register_at_fork(before=_block_openssl_calls)
     os.register_at_fork(before=_registry_lock.acquire)
