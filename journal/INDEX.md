@@ -179,6 +179,7 @@
 - [Design review](reviews/design-review.md)
 - [A test of retentions, token expiry, quotas, diagnosis and incremental exports](reviews/features-tester.md)
 - [The final check of cluster version 4](reviews/final-check-of-cluster-version-4.md)
+- [The final check of cluster version 5](reviews/final-check-of-version-5.md)
 - [Checks that failed now and then](reviews/flaky-checks.md)
 - [The independent check](reviews/independent-check.md)
 - [Contradictions in the manual of cluster version 4](reviews/manual-contradictions-of-cluster-version-4.md)
@@ -257,6 +258,7 @@
 - [The Python and Node.js clients aborted slow transfers, and Python lost an early refusal](bugs/clients-abort-slow-transfers.md)
 - [The Python and Node.js clients took a proxy's response for a node's](bugs/clients-trust-foreign-responses.md)
 - [A clone wrote into the original's backup](bugs/clone-continues-backup.md)
+- [The Python client's `close` fails under eventlet](bugs/close-fails-under-eventlet.md)
 - [`close` in a signal handler deadlocked the Python client](bugs/close-in-signal-handler-deadlocks.md)
 - [A committed transaction was run again, or reported as refused](bugs/committed-transaction-is-repeated.md)
 - [Cleanup compacted all keys at once, and the node ran out of space](bugs/compaction-exhausts-disk.md)
@@ -337,6 +339,7 @@
 - [A lagging follower's history differed from the leader's](bugs/follower-history-differs.md)
 - [A test of follower reads raced with the catalog's confirmation](bugs/follower-test-paused-the-catalog.md)
 - [A token blocked the large puts of another tenant](bugs/foreign-token-holds-a-share.md)
+- [A fork in a Python signal handler deadlocks with another thread's fork](bugs/fork-in-signal-handler-deadlocks.md)
 - [A forked Python child hung if a thread of its parent was in a TLS handshake](bugs/forked-child-hangs-in-handshake.md)
 - [One tenant's forwarded batches made another's puts time out](bugs/forwarded-batch-blocks-other-tenants.md)
 - [One tenant's forwarded gets made healthy nodes refuse all tokens](bugs/forwarded-gets-delay-node-calls.md)
@@ -384,6 +387,7 @@
 - [The manual's index procedure omitted parcels](bugs/index-cleanup-without-session.md)
 - [A restore failed on one transient error, or called an intact backup damaged](bugs/intact-backup-reported-as-damaged.md)
 - [An interrupted declaration took effect after a second one](bugs/interrupted-declaration-returns.md)
+- [After a signal during a fork, the new threads of a Python child blocked](bugs/interrupted-fork-blocks-threads-of-child.md)
 - [An interrupted restore left a cluster that had to be wiped](bugs/interrupted-restore.md)
 - [A compaction's end was no valid key](bugs/invalid-compaction-bound.md)
 - [An isolated node accepted a revoked token without end](bugs/isolated-node-accepts-revoked-token.md)
@@ -662,6 +666,7 @@
 - [A tenant's token released the operator's snapshots](bugs/tenant-releases-operator-snapshot.md)
 - [`restore --tenant` overwrote the operator's rate limit](bugs/tenant-restore-overwrites-limit.md)
 - [Waits for a tenant's share aborted slow uploads](bugs/tenant-share-aborts-uploads.md)
+- [A forked Python child hangs if a thread of its parent exits during the fork](bugs/thread-exit-hangs-forked-child.md)
 - [A timeout's message gave the duration of the last request](bugs/timeout-names-the-last-request.md)
 - [A timeout reset the backoff of refused clients](bugs/timeout-resets-refused-backoff.md)
 - [A tenant's token could learn that another tenant had its name](bugs/token-detects-predecessor.md)

@@ -89,4 +89,4 @@ All 115 ran on that commit too, and 107 passed. One still shows the [stuck lock]
 
 ## Later changes
 
-These followed the check, and had only their own tests and scripts: the second download of a resumed section, the catalog's share of a smaller log, and small fixes of the Python client.
+These followed the check, and had only their own tests and scripts: the second download of a resumed section, the catalog's share of a smaller log, and the reset of one lock in a forked child of the Python client.
